@@ -141,7 +141,7 @@ func (n *Node) Lingers() bool {
 // stopLingering lets no more producers begin, and waits for those that have.
 func (n *Node) stopLingering(ctx context.Context, server *api.Server) {
 	if n.lingering.takesUntil.Swap(0) != 0 {
-		server.AwaitQuiet(ctx)
+		server.AwaitProducers(ctx)
 		n.lingering.passesUntil.Store(0)
 	}
 }

@@ -21,16 +21,16 @@ type roll struct {
 	Failure   forward.Failure
 }
 
-// CallRolls asks each owner for its share, side by side.
-func (n *Node) CallRolls(ctx context.Context, rolls []lane.Roll) {
-	atOwners(ctx, n, pointers(rolls), func(r *lane.Roll) format.Partition { return r.Partition }, n.callRollsAt, n.callRollsHere)
+// DescribeProducers asks each owner for its share, side by side.
+func (n *Node) DescribeProducers(ctx context.Context, rolls []lane.Roll) {
+	atOwners(ctx, n, pointers(rolls), func(r *lane.Roll) format.Partition { return r.Partition }, n.describeProducersAt, n.describeProducersHere)
 }
 
-func (n *Node) callRollsHere(ctx context.Context, rolls []*lane.Roll) {
-	atOwnLanes(ctx, n, rolls, func(r *lane.Roll) (format.Partition, *error) { return r.Partition, &r.Err }, (*laneio.Lane).CallRolls)
+func (n *Node) describeProducersHere(ctx context.Context, rolls []*lane.Roll) {
+	atOwnLanes(ctx, n, rolls, func(r *lane.Roll) (format.Partition, *error) { return r.Partition, &r.Err }, (*laneio.Lane).DescribeProducers)
 }
 
-func (n *Node) callRollsAt(ctx context.Context, owner *format.Statement, rolls []*lane.Roll) {
+func (n *Node) describeProducersAt(ctx context.Context, owner *format.Statement, rolls []*lane.Roll) {
 	var question, answer []roll
 	for _, r := range rolls {
 		question = append(question, roll{Partition: r.Partition, MaxOthers: r.MaxOthers})
@@ -43,13 +43,13 @@ func (n *Node) callRollsAt(ctx context.Context, owner *format.Statement, rolls [
 	}
 }
 
-// callRollsForPeer answers callRollsAt.
-func (n *Node) callRollsForPeer(ctx context.Context, asked []roll) ([]roll, error) {
+// describeProducersForPeer answers describeProducersAt.
+func (n *Node) describeProducersForPeer(ctx context.Context, asked []roll) ([]roll, error) {
 	rolls := make([]lane.Roll, len(asked))
 	for i, r := range asked {
 		rolls[i] = lane.Roll{Partition: r.Partition, MaxOthers: r.MaxOthers}
 	}
-	n.callRollsHere(ctx, pointers(rolls))
+	n.describeProducersHere(ctx, pointers(rolls))
 	for i, r := range rolls {
 		asked[i].Producers, asked[i].Failure = r.Producers, forward.FailureOf(r.Err)
 	}

@@ -195,7 +195,7 @@ func (n *Node) assembleCluster() (err error) {
 			deputyService:   n.deputyServer().Serve,
 			partsService:    n.courier.Serve,
 			deleteService:   mesh.Answer(n.deleteForPeer),
-			rollService:     mesh.Answer(n.callRollsForPeer),
+			rollService:     mesh.Answer(n.describeProducersForPeer),
 
 			mesh.Catalog:     mesh.Answer(n.lendCatalog),
 			mesh.CatalogSlot: mesh.Answer(n.catalog.ReadSlot),

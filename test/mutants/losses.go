@@ -5,8 +5,8 @@ package mutants
 var lossMutants = []mutant{
 	{
 		name: "L1: deny a batch that is still on its way", file: "kafka/api/00_produce_answers.go",
-		text:     "refusal{codeInDoubt, errStoreSilent.Error()}",
-		with:     "refusal{codeRetry, errStoreSilent.Error()}",
+		text:     "Refuse(CodeInDoubt, ErrStoreSilent.Error())",
+		with:     "Refuse(CodeRetry, ErrStoreSilent.Error())",
 		caughtBy: "TestAnAppendThatTheLaneSitsOnIsRefusedWithinFiveSeconds",
 	},
 	{
@@ -30,7 +30,7 @@ var lossMutants = []mutant{
 	{
 		name: "L3: let the last owner's refusal outrank a doubt", file: "kafka/api/00_produce_answers.go",
 		text:     "case a.InDoubt:",
-		with:     "case a.InDoubt && partitionCode(a.Err) == codeRetry:",
+		with:     "case a.InDoubt && PartitionCode(a.Err) == CodeRetry:",
 		caughtBy: "TestEveryAnswerToAnAppendClaimsOnlyWhatIsKnown",
 	},
 	{

@@ -43,10 +43,10 @@ const (
 )
 
 var (
-	errBadAcks       = refusal{kerr.InvalidRequiredAcks.Code, "acks must be 0, 1 or all"}
-	errZstdTooEarly  = refusal{kerr.UnsupportedCompressionType.Code, "zstd needs Produce v7 or later"}
-	errNoKey         = refusal{kerr.InvalidRecord.Code, "every event of a compacted topic needs a key"}
-	errNotIdempotent = refusal{kerr.InvalidRecord.Code, "this topic has require.idempotence=true: turn idempotence on in the producer"}
+	errBadAcks       = Refuse(kerr.InvalidRequiredAcks.Code, "acks must be 0, 1 or all")
+	errZstdTooEarly  = Refuse(kerr.UnsupportedCompressionType.Code, "zstd needs Produce v7 or later")
+	errNoKey         = Refuse(kerr.InvalidRecord.Code, "every event of a compacted topic needs a key")
+	errNotIdempotent = Refuse(kerr.InvalidRecord.Code, "this topic has require.idempotence=true: turn idempotence on in the producer")
 	errOutstayed     = errors.New("the request's batches take too long to decompress: send this one again")
 )
 
@@ -59,8 +59,8 @@ func produceCost(frameBytes int) int {
 type produce struct {
 	promise  transport.Promise
 	conn     *conn
-	call     *call  // for EncodeReply alone, once the lanes have the batches
-	writer   writer // for nudge
+	call     *call          // for EncodeReply alone, once the lanes have the batches
+	writer   routedProducer // for nudge
 	version  int16
 	clientID string
 
@@ -77,9 +77,9 @@ type produce struct {
 	ordinal uint32
 	// stamps says that some of them have LogAppendTime, and outOfMemory that no more can be recompressed.
 	stamps, outOfMemory bool
-	// piped says that it counts in its connection's [pipeline], and awaited in the server's [hush].
+	// piped says that it counts in its connection's [pipeline], and awaited in the server's [Drain].
 	piped, awaited bool
-	// pauses says that its client is to be asked to pause by a [hush].
+	// pauses says that its client is to be asked to pause by a [Drain].
 	pauses bool
 	// endsApart says that its connection may end only [endGap] after its reply.
 	endsApart bool
@@ -263,7 +263,7 @@ func (p *produce) submit(c *call, finder *topicFinder) {
 			if forbidden != nil {
 				partition.refused = forbidden
 			} else if topic, code := finder.topicWith(ref, partition.index); topic == nil {
-				if partition.refused = topicError(code); code == codeRetry {
+				if partition.refused = topicError(code); code == CodeRetry {
 					p.pipeUnnamed(partition)
 				} else if p.abortFreesSequences() && code != codeTopicDenied {
 					partition.refused = errTopicGone // another connection may have put the batch in doubt
@@ -351,7 +351,7 @@ func (p *produce) accept(partition *producePartition, topic *catalog.Topic) erro
 	}
 	if p.nudge(partition, name, valid) {
 		p.conn.server.metrics.nudgedProducers.Inc()
-		return errStray
+		return ErrStaleMetadata
 	}
 	if outOfRun != nil && !valid.Transactional() { // after the refusals that send a client elsewhere
 		return outOfRun
@@ -463,7 +463,7 @@ func (p *produce) redirect() {
 		}
 	}
 	if len(p.brokers) > 0 && p.conn.takesAliases() && !p.conn.gets(compat.HintsOnAcks) {
-		p.brokers.alias(routes, s.roll.Load(), []absence{{Broker: s.backend.Self()}}) // if it is leaving, franz-go's other partitions go too
+		p.brokers.alias(routes, s.snapshot.Load(), []absence{{Broker: s.backend.Self()}}) // if it is leaving, franz-go's other partitions go too
 	}
 	p.findOriginalTimes()
 	p.finish()
@@ -472,7 +472,7 @@ func (p *produce) redirect() {
 func (p *produce) finish() {
 	p.promise.Keep(!slices.ContainsFunc(p.appends, func(a lane.Append) bool { return a.Err == nil }))
 	for i := range p.partitions {
-		p.conn.answers.give(p.partitions[i].answer, codeRetry) // if the connection has closed, no reply was encoded
+		p.conn.answers.give(p.partitions[i].answer, CodeRetry) // if the connection has closed, no reply was encoded
 	}
 	if p.awaited { // likewise
 		p.conn.server.hush.end(p)
@@ -541,8 +541,8 @@ func (partition *producePartition) noteFailure(err error, now instant) {
 	}
 }
 
-func (p *produce) ack(on transport.Occasion) ack {
-	a := ack{arrived: p.call.Arrived(), committed: on.Now, inFlight: on.Places, batches: len(p.appends)}
+func (p *produce) ack(on transport.Occasion) committedAck {
+	a := committedAck{arrived: p.call.Arrived(), committed: on.Now, inFlight: on.Places, batches: len(p.appends)}
 	for i := range p.appends {
 		a.largestBatch, a.partition = max(a.largestBatch, len(p.appends[i].Batch)), uint32(p.appends[i].Partition.Index)
 	}
@@ -573,7 +573,7 @@ func (p *produce) encodeOutcomes(finished bool, throttle time.Duration) {
 			}
 		}
 		if topics == 0 {
-			rest.Encode(&e, p.version, codeInDoubt) // which makes no client give a batch up, or look for another node
+			rest.Encode(&e, p.version, CodeInDoubt) // which makes no client give a batch up, or look for another node
 		}
 		e.NoTags()
 	}

@@ -151,7 +151,7 @@ func TestFranzGosAbortDoesNotWaitForATopicThatIsDeletedAsItReconnects(t *testing
 
 // The second refusal has no hint, so the client sends nothing more until Metadata has the topic.
 func TestFranzGosAbortDoesNotWaitForATopicThatIsDeletedAsItAsksForMetadata(t *testing.T) {
-	if !abortOutlastsADeletion(t, errStoreSilent, 2, false, false) {
+	if !abortOutlastsADeletion(t, ErrStoreSilent, 2, false, false) {
 		known.Shows(t, "abort-awaits-a-deleted-topic", "the abort did not end")
 	}
 }

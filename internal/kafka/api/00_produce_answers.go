@@ -19,10 +19,10 @@ import (
 // TestEveryAnswerToAnAppendClaimsOnlyWhatIsKnown has the table.
 
 var (
-	errUndecided     = refusal{codeInDoubt, errStoreSilent.Error()}
-	errBehindFailure = refusal{codeInDoubt, "the batch before this one got no offset: send both again"}
+	errUndecided     = Refuse(CodeInDoubt, ErrStoreSilent.Error())
+	errBehindFailure = Refuse(CodeInDoubt, "the batch before this one got no offset: send both again")
 	// errTopicGone is final, as UNKNOWN_TOPIC_OR_PARTITION is not. franz-go would keep a batch that it doubts until the topic came back.
-	errTopicGone = refusal{kerr.InvalidTopicException.Code, "the topic has been deleted"}
+	errTopicGone = Refuse(kerr.InvalidTopicException.Code, "the topic has been deleted")
 )
 
 // codeLoneAck is how idempotent librdkafka is told that a batch is stored. It reports success at the reply's offset, as it does with no error.
@@ -42,9 +42,9 @@ func (partition *producePartition) outcome() (offset, start int64, err error) {
 	case a.TransactionalID != "" && (errors.Is(a.Err, lane.ErrPartClosed) || errors.Is(a.Err, lane.ErrOutOfOrder)):
 		return -1, -1, partition.produce.conn.abortable(a) // if it is stored, that is in a transaction that will not commit
 	case a.InDoubt: // whatever the last owner's reason, it did not speak for those before
-		return -1, -1, refusal{codeInDoubt, a.Err.Error()}
+		return -1, -1, Refuse(CodeInDoubt, a.Err.Error())
 	case errors.Is(a.Err, lane.ErrDuplicate) && partition.produce.conn.mayHaveStalled(a.Batch):
-		return -1, -1, refusal{kerr.OutOfOrderSequenceNumber.Code, a.Err.Error()}
+		return -1, -1, Refuse(kerr.OutOfOrderSequenceNumber.Code, a.Err.Error())
 	case errors.Is(a.Err, lane.ErrNoRetry):
 		return -1, -1, partition.refused
 	case a.Err != nil:
@@ -66,9 +66,9 @@ func (c *conn) mayHaveStalled(b batch.Batch) bool {
 // code is for the batch's outcome. A refusal speaks for one attempt, and no node knows of the earlier ones. A client
 // that would take it to cover those too is put in doubt first. It remembers that, whatever it is told later.
 func (partition *producePartition) code(err error) int16 {
-	code, p := partitionCode(err), partition.produce
-	if code == codeRetry && !partition.doubted && (p.abortFreesSequences() || p.conn.gets(compat.DoubtFirst) && partition.mayLoseItsSequence()) {
-		return codeInDoubt
+	code, p := PartitionCode(err), partition.produce
+	if code == CodeRetry && !partition.doubted && (p.abortFreesSequences() || p.conn.gets(compat.DoubtFirst) && partition.mayLoseItsSequence()) {
+		return CodeInDoubt
 	}
 	return code
 }
@@ -92,7 +92,7 @@ func (p *produce) noteDeletedTopics() {
 		for i := range partitions {
 			if partition := &partitions[i]; partition.append != nil {
 				_, _, err := partition.outcome()
-				partition.deleted = partitionCode(err) == codeRetry && p.conn.server.cachedTopic(ref) == nil
+				partition.deleted = PartitionCode(err) == CodeRetry && p.conn.server.cachedTopic(ref) == nil
 			}
 		}
 	}
@@ -122,8 +122,8 @@ func (partition *producePartition) settle() {
 	}
 	if partition.produce.conn.gets(compat.NoRefusals) { // it keeps a batch only for as long as it hears nothing of it
 		_, _, err := partition.outcome()
-		code := partitionCode(err)
-		partition.withheld = (code == codeRetry || code == codeInDoubt) && partition.mayLoseItsSequence()
+		code := PartitionCode(err)
+		partition.withheld = (code == CodeRetry || code == CodeInDoubt) && partition.mayLoseItsSequence()
 	}
 }
 
@@ -240,7 +240,7 @@ func (all *answers) give(a *answer, code int16) {
 		return
 	}
 	// franz-go ignores the answers behind a failure.
-	a.doubted = a.doubted || code == codeInDoubt && !a.behindFailure()
+	a.doubted = a.doubted || code == CodeInDoubt && !a.behindFailure()
 	if a.given, a.failed = true, code != 0; !a.failed && all.newest[a.stream] == a {
 		delete(all.newest, a.stream)
 	}

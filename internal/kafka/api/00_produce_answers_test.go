@@ -249,7 +249,7 @@ func TestOldFranzGoHearsNothingOfABatchThatItMustSendAgain(t *testing.T) {
 }
 
 func TestFranzGoIsProtectedOnAConnectionWhereItDoesNotNameItself(t *testing.T) {
-	for release, want := range map[string][]int16{"v1.18.1": nil, "v1.20.7": {codeInDoubt}, "v1.22.4": {codeRetry}} {
+	for release, want := range map[string][]int16{"v1.18.1": nil, "v1.20.7": {CodeInDoubt}, "v1.22.4": {CodeRetry}} {
 		inVirtualTime(t, Config{}, func(t *testing.T, s *testServer) {
 			s.dialAs("kgo", release).Close()
 			s.fake.change(func() { s.fake.holding = true })
@@ -266,7 +266,7 @@ func TestFranzGoIsProtectedOnAConnectionWhereItDoesNotNameItself(t *testing.T) {
 				t.Errorf("%s gets %v, not %v", release, got, want)
 			}
 			for namesake, got := range map[string][]int16{"an old one": refusals(s.dial(), 7), "one with a name": refusals(s.dialNamed("other"), 11)} {
-				if !slices.Equal(got, []int16{codeRetry}) {
+				if !slices.Equal(got, []int16{CodeRetry}) {
 					t.Errorf("beside %s, %s of the same host and id gets %v", release, namesake, got)
 				}
 			}

@@ -29,7 +29,7 @@ const (
 type gaps struct {
 	any     atomic.Bool // which spares most appends the lock
 	mu      sync.Mutex
-	streams map[stream]gap
+	streams map[sequenceStream]gap
 	added   instant      // the last of them
 	most    atomic.Int32 // that streams has held, since a map does not shrink
 }
@@ -39,8 +39,8 @@ func (g *gaps) bytes() int {
 	return int(g.most.Load()) * gapBytes
 }
 
-// A stream is one run of sequences.
-type stream struct {
+// A sequenceStream is one run of sequences.
+type sequenceStream struct {
 	partition format.Partition
 	producer  int64
 	epoch     int16
@@ -58,7 +58,7 @@ func precedes(a, b int32) bool { return a != b && (b-a)&math.MaxInt32 < math.Max
 func (g *gaps) refused(p format.Partition, b batch.Batch, since, now instant) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	s := stream{p, b.ProducerID(), b.ProducerEpoch()}
+	s := sequenceStream{p, b.ProducerID(), b.ProducerEpoch()}
 	earlier, known := g.streams[s]
 	full := !known && len(g.streams) == maxGaps
 	if known && !precedes(b.BaseSequence(), earlier.sequence) && now-earlier.at < gapPatience || full && now-g.added < gapPatience {
@@ -69,7 +69,7 @@ func (g *gaps) refused(p format.Partition, b batch.Batch, since, now instant) {
 		next.since, next.at = earlier.since, earlier.at // the client has given that one up too, and may this one
 	}
 	if g.streams == nil || full {
-		g.streams = map[stream]gap{}
+		g.streams = map[sequenceStream]gap{}
 	}
 	g.streams[s], g.added = next, now
 	g.any.Store(true)
@@ -83,7 +83,7 @@ func (g *gaps) forget(p format.Partition) {
 	}
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	maps.DeleteFunc(g.streams, func(s stream, _ gap) bool { return s.partition == p })
+	maps.DeleteFunc(g.streams, func(s sequenceStream, _ gap) bool { return s.partition == p })
 	g.any.Store(len(g.streams) > 0)
 }
 
@@ -94,7 +94,7 @@ func (g *gaps) repeats(p format.Partition, b batch.Batch) (since instant, repeat
 	}
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	s := stream{p, b.ProducerID(), b.ProducerEpoch()}
+	s := sequenceStream{p, b.ProducerID(), b.ProducerEpoch()}
 	earlier, known := g.streams[s]
 	if known && !precedes(earlier.sequence, b.BaseSequence()) {
 		delete(g.streams, s)

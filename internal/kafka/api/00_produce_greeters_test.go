@@ -71,7 +71,7 @@ func (s *testServer) refusalsOf(client likeFranzGo) (codes []int16) {
 }
 
 func TestOldFranzGoIsProtectedWhereItsNameAndVersionDoNotTellIt(t *testing.T) {
-	doubtFirst, refused := []int16{codeInDoubt, codeRetry}, []int16{codeRetry, codeRetry}
+	doubtFirst, refused := []int16{CodeInDoubt, CodeRetry}, []int16{CodeRetry, CodeRetry}
 	for name, c := range map[string]struct {
 		likeFranzGo
 		want []int16
@@ -147,7 +147,7 @@ func TestTheOldestFranzGoIsProtectedInAnyEpochIfAnEarlierProcessLeftWordOfIt(t *
 		{greeting: 5, software: "kgo", version: "v1.22.4", clientID: "checkout", produce: 13},
 	} {
 		inVirtualTime(t, config, func(t *testing.T, s *testServer) {
-			if got := s.refusalsOf(namesake); !slices.Equal(got, []int16{codeRetry, codeRetry}) {
+			if got := s.refusalsOf(namesake); !slices.Equal(got, []int16{CodeRetry, CodeRetry}) {
 				t.Errorf("%+v is told %v", namesake, got)
 			}
 		})

@@ -12,10 +12,10 @@ import (
 // This file is how a producer is nudged (nudge.go). One that strays would keep its map for five minutes. After a split each
 // of its requests would then span several lanes and wait for the slowest, at nodes that have other work.
 
-var errStray = refusal{codeRetry, "this client's map is out of date"}
+var ErrStaleMetadata = Refuse(CodeRetry, "this client's map is out of date")
 
-// A writer is a producer, as a [traveller].
-type writer struct {
+// A routedProducer is a producer, as a [routedClient].
+type routedProducer struct {
 	*call
 	// refusable says that the batch at hand may be refused, and midstream that it is not its producer's first.
 	refusable, midstream bool
@@ -27,13 +27,13 @@ type writer struct {
 // if the batch is idempotent and its client is known to retry it safely.
 func (p *produce) nudge(partition *producePartition, name format.Partition, b batch.Batch) (refused bool) {
 	c, w, now := p.conn, &p.writer, p.call.Arrived()
-	*w = writer{p.call, b.Idempotent() && c.gets(compat.NudgeProducer), b.BaseSequence() > 0, !b.Idempotent()}
+	*w = routedProducer{p.call, b.Idempotent() && c.gets(compat.NudgeProducer), b.BaseSequence() > 0, !b.Idempotent()}
 	if !w.refusable && !c.gets(compat.HintsOnAcks) {
 		return false
 	}
 	if p.doubtsFirst() && !partition.doubted {
 		// This refusal will only put the batch in doubt, so the nudge is still owed.
-		defer func(was bearing, introducedAt instant) {
+		defer func(was routeState, introducedAt instant) {
 			if refused {
 				c.writing, c.introducedAt = was, introducedAt
 			}
@@ -57,14 +57,14 @@ func (p *produce) nudge(partition *producePartition, name format.Partition, b ba
 	}
 	routes := p.call.clientMap()
 	partition.hint = p.brokers.hint(routes, name)
-	p.brokers.aliasAbsent(routes, c.server.roll.Load(), w.bears)
+	p.brokers.aliasAbsent(routes, c.server.snapshot.Load(), w.bears)
 	return !c.gets(compat.HintsOnAcks)
 }
 
 // knowsNoOtherNode is true, once, of a producer that came before all the other nodes that there are now. It may have no other
 // address that answers, and would wait for ever if this node died. It may ask for Metadata on one connection, and append on another.
 func (c *conn) knowsNoOtherNode(now instant) bool {
-	since := c.server.roll.Load().othersCameAt
+	since := c.server.snapshot.Load().othersCameAt
 	if since <= c.introducedAt || c.accepted >= since+strayLookInterval || now <= c.accepted+strayGrace {
 		return false
 	}
@@ -72,7 +72,7 @@ func (c *conn) knowsNoOtherNode(now instant) bool {
 	return true
 }
 
-func (w *writer) takesAliases() bool {
+func (w *routedProducer) takesAliases() bool {
 	return w.version >= wire.ProduceHintsVersion && w.conn.takesAliases()
 }
 
@@ -83,7 +83,7 @@ func (c *conn) rebootstraps() bool {
 }
 
 // minds is at once for a node that is gone. Once franz-go has failed to dial that, only Metadata frees its partitions.
-func (w *writer) minds(a *absence) (time.Duration, bool) {
+func (w *routedProducer) minds(a *absence) (time.Duration, bool) {
 	if w.conn.rebootstraps() {
 		return a.doubt() + rebootstrapDelay - silenceDelay, a.silent && !a.listed
 	}
@@ -92,12 +92,14 @@ func (w *writer) minds(a *absence) (time.Duration, bool) {
 
 // bears reports whether an alias for a node can only help. The client drops its requests there, and without idempotence it then
 // fails them or stores them twice. A node that is stopping would have answered them, and one that has gone holds none.
-func (w *writer) bears(a *absence) bool { return a.silent || !w.plain }
+func (w *routedProducer) bears(a *absence) bool { return a.silent || !w.plain }
 
-func (w *writer) needs(a *absence) bool { return a.strikes(clientOf(w.conn.Host(), w.clientID)) }
+func (w *routedProducer) needs(a *absence) bool {
+	return a.strikes(clientOf(w.conn.Host(), w.clientID))
+}
 
 // heeds is about franz-go, which reads a hint only if that has a newer leader epoch than it knows.
-func (w *writer) heeds(a *absence, p format.Partition, age time.Duration) bool {
+func (w *routedProducer) heeds(a *absence, p format.Partition, age time.Duration) bool {
 	routes := w.conn.server.backend
 	if w.conn.rebootstraps() {
 		return true
@@ -109,7 +111,7 @@ func (w *writer) heeds(a *absence, p format.Partition, age time.Duration) bool {
 	return a.raised(routes, p) || owned && a.silent && age > raisePatience
 }
 
-func (w *writer) strays(p format.Partition, lane format.LaneID) (time.Duration, bool) {
+func (w *routedProducer) strays(p format.Partition, lane format.LaneID) (time.Duration, bool) {
 	routes := w.conn.server.backend
 	if !w.refusable || !w.midstream {
 		return 0, false
@@ -145,11 +147,11 @@ func (c *call) owesRebootstrap() (owes bool, unannounced []wire.Broker) {
 	if c.version < rebootstrapVersion || !c.conn.rebootstraps() || !c.conn.produced.Load() {
 		return false, nil
 	}
-	r := c.conn.server.roll.Load()
+	r := c.conn.server.snapshot.Load()
 	for _, b := range r.recent {
 		if a := r.absenceOf(b.ID); a == nil || a.silent && a.since+rebootstrapDelay > r.at {
 			unannounced = append(unannounced, b)
 		}
 	}
-	return c.conn.asking.absent(&writer{call: c}, r, format.Partition{}) != noFault, unannounced
+	return c.conn.asking.absent(&routedProducer{call: c}, r, format.Partition{}) != noFault, unannounced
 }

@@ -17,10 +17,10 @@ import (
 // A client that has never had two requests in flight there has nothing behind the refused one, and keeps its connection.
 
 // errAbandoned is for a batch whose client has given up on it, and may have had later ones stored since.
-var errAbandoned = refusal{codeRetry, "the client hung up before this batch was read"}
+var errAbandoned = Refuse(CodeRetry, "the client hung up before this batch was read")
 
 // errFenced is for a batch that came behind one with [lane.ErrOldRoute].
-var errFenced = refusal{codeRetry, "this connection takes no more appends without idempotence: connect again"}
+var errFenced = Refuse(CodeRetry, "this connection takes no more appends without idempotence: connect again")
 
 // A pipeline is what a connection knows of its requests without idempotence.
 type pipeline struct {
@@ -42,7 +42,7 @@ const maxReprieves = 16
 
 const (
 	// fenceGrace is for a refusal to reach the client, and for what it had sent by then to come here. Clients back off for longer before they retry.
-	fenceGrace = 2 * hushGap
+	fenceGrace = 2 * WireGap
 	// fenceThrottle lasts until the client has seen its connection end.
 	fenceThrottle = 3 * fenceGrace
 	// endGap is for kafka-python to read its last replies. It drops those that it reads together with the end of the stream,

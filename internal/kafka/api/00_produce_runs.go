@@ -24,8 +24,8 @@ import (
 // which takes it only if it is the transaction's first in that partition: see [lane.Append.OnlyFirst].
 
 var (
-	errBeginsRun     = refusal{codeRetry, "this batch follows none that its connection has stored: send it again"}
-	errBehindRefusal = refusal{codeRetry, "the batch before this one got an error: send both again"}
+	errBeginsRun     = Refuse(CodeRetry, "this batch follows none that its connection has stored: send it again")
+	errBehindRefusal = Refuse(CodeRetry, "the batch before this one got an error: send both again")
 )
 
 const (
@@ -81,7 +81,7 @@ func (c *conn) checkRun(p format.Partition, b batch.Batch) error {
 			err = errBeginsRun
 		}
 	default:
-		if begun := c.server.beginnings.swap(stream{p, r.producer, r.epoch}, sequence); begun != noSequence {
+		if begun := c.server.beginnings.swap(sequenceStream{p, r.producer, r.epoch}, sequence); begun != noSequence {
 			r.begun = begun
 		}
 		if r.begun == noSequence || precedes(r.begun, sequence) { // an earlier batch is the one that had been overtaken
@@ -117,7 +117,7 @@ func (all *runs) failed(p format.Partition, b batch.Batch) {
 // A slot has part of a stream's hash above the sequence. Streams that share one push each other out, and then each connection goes by its own.
 type beginnings [1 << 13]atomic.Uint64
 
-func (all *beginnings) swap(s stream, sequence int32) (before int32) {
+func (all *beginnings) swap(s sequenceStream, sequence int32) (before int32) {
 	hash := maphash.Comparable(streamSeed, s)
 	tag := hash&^math.MaxUint32 | 1<<31
 	if old := all[hash%uint64(len(all))].Swap(tag | uint64(sequence&math.MaxInt32)); old&^math.MaxInt32 == tag {

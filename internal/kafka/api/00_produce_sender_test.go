@@ -183,8 +183,8 @@ func TestANodeThatIsToStopPausesJavaWithTheFenceToo(t *testing.T) {
 		c.write(kmsg.NewRequestFormatter(kmsg.FormatterClientID("checkout,"+fenceMark)).AppendRequest(nil, produceRequest(13, "events", eventOf(1)), 9))
 		s.eventually("it is with the lanes", func() bool { return s.fake.heldAppends() == 1 })
 		hushed := make(chan func(), 1)
-		go func() { hushed <- s.Hush(t.Context()) }()
-		if time.Sleep(10 * hushGap); len(hushed) > 0 {
+		go func() { hushed <- s.PauseProducers(t.Context()) }()
+		if time.Sleep(10 * WireGap); len(hushed) > 0 {
 			t.Error("the node would go on to stop while Java has an append in flight")
 		}
 		s.fake.stopHolding()

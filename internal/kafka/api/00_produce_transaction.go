@@ -13,10 +13,10 @@ import (
 )
 
 var (
-	errHalfTransactional = refusal{kerr.InvalidRecord.Code, "a batch must be transactional if its request has a transactional id, and only then"}
-	errLongID            = refusal{kerr.InvalidRecord.Code, fmt.Sprintf("a transactional id may have %d bytes", part.MaxIDBytes)}
-	errUnackedPart       = refusal{kerr.InvalidRequiredAcks.Code, "a transaction needs acks"}
-	errPartDenied        = refusal{kerr.TransactionalIDAuthorizationFailed.Code, "no ACL allows writing with this transactional id"}
+	errHalfTransactional = Refuse(kerr.InvalidRecord.Code, "a batch must be transactional if its request has a transactional id, and only then")
+	errLongID            = Refuse(kerr.InvalidRecord.Code, fmt.Sprintf("a transactional id may have %d bytes", part.MaxIDBytes))
+	errUnackedPart       = Refuse(kerr.InvalidRequiredAcks.Code, "a transaction needs acks")
+	errPartDenied        = Refuse(kerr.TransactionalIDAuthorizationFailed.Code, "no ACL allows writing with this transactional id")
 )
 
 // forbidden is why none of a transactional request's batches may be stored, if none may.
@@ -41,9 +41,9 @@ func (p *produce) forbidden() error {
 func (c *conn) abortable(a *lane.Append) error {
 	switch {
 	case !c.gets(compat.LateRetries):
-		return refusal{kerr.UnknownProducerID.Code, a.Err.Error()}
+		return Refuse(kerr.UnknownProducerID.Code, a.Err.Error())
 	case errors.Is(a.Err, lane.ErrPartClosed):
-		return refusal{kerr.InvalidProducerEpoch.Code, a.Err.Error()}
+		return Refuse(kerr.InvalidProducerEpoch.Code, a.Err.Error())
 	}
 	return a.Err
 }

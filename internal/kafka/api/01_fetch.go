@@ -48,7 +48,7 @@ type fetch struct {
 	reads      []lane.Read       // one for each partition that exists
 	brokers    hintedBrokers
 	splices    []transport.Splice
-	routes     clientMap // once [reader.strays] has needed it
+	routes     clientMap // once [routedConsumer.strays] has needed it
 }
 
 // fetchPool keeps the arrays, since a consumer asks about the same partitions many times a second.
@@ -62,10 +62,10 @@ type fetchPartition struct {
 	told offsets
 
 	// The outcome of the fetch at hand.
-	read   *lane.Read
-	code   int16
-	hint   wire.LeaderHint
-	detour detour
+	read      *lane.Read
+	code      int16
+	hint      wire.LeaderHint
+	preferred preferredReplica
 }
 
 // offsets are a partition's first, its last stable one, and the one after its last.
@@ -106,14 +106,14 @@ func (f *fetch) run() {
 		f.poll()
 		f.noteBacklogs()
 		f.topUp()
-		f.judge(session != nil)
+		f.setErrorCodes(session != nil)
 		f.withholdRevoked()
 		f.server.backend.Sent(f.reads)
 		code = f.refuseWhole()
 	}
 	f.encodeReply(code, session, incremental)
 	for _, p := range f.partitions {
-		p.read, p.code, p.hint, p.detour = nil, 0, wire.LeaderHint{}, detour{}
+		p.read, p.code, p.hint, p.preferred = nil, 0, wire.LeaderHint{}, preferredReplica{}
 	}
 	c.conn.fetchedAt.Store(int64(f.server.now()))
 	f.recycle()
@@ -177,7 +177,7 @@ func (f *fetch) poll() {
 				// Java and librdkafka ask where to go, and where to resume, on the connections that they fetch on.
 				f.call.conn.Hold(context.Background(), func(held context.Context) { lastChance = !f.await(held, changed, patience) })
 			}
-			if f.server.roll.Load().isNews() {
+			if f.server.snapshot.Load().isNews() {
 				f.nudge()
 			}
 		}
@@ -275,7 +275,7 @@ func (f *fetch) await(ctx context.Context, changed <-chan struct{}, patience tim
 	select {
 	case <-changed:
 		return true
-	case <-f.server.roll.Load().news:
+	case <-f.server.snapshot.Load().news:
 		return true
 	case <-timer.C:
 	case <-ctx.Done():
@@ -292,20 +292,20 @@ func (f *fetch) awaitOwners() {
 	awaitServers(ctx)
 }
 
-// judge turns the reads' errors into codes and hints.
-func (f *fetch) judge(inSession bool) {
+// setErrorCodes turns the reads' errors into codes and hints.
+func (f *fetch) setErrorCodes(inSession bool) {
 	var routes clientMap
 	// Without a session or any event, a reply with no error could be taken to say that there is nothing more.
 	carriesOn := inSession || slices.ContainsFunc(f.reads, func(r lane.Read) bool { return r.Bytes > 0 })
 	for _, p := range f.partitions {
 		if p.read != nil && p.read.Err == nil && p.read.End < 0 && !(carriesOn && f.leavesEndOpen(p.read)) {
-			p.code = codeRetry // there is no end to tell of yet
+			p.code = CodeRetry // there is no end to tell of yet
 		}
 		if p.read == nil || p.read.Err == nil {
 			continue
 		}
 		err := p.read.Err
-		p.code = partitionCode(err)
+		p.code = PartitionCode(err)
 		if misdirected(err) {
 			if routes.routes == nil {
 				routes = f.call.clientMap()
@@ -332,22 +332,24 @@ func (f *fetch) withholdRevoked() {
 	finder := f.call.conn.cachedTopicFinder(auth.Read)
 	for _, p := range f.partitions {
 		if _, code := finder.partition(p.Topic, p.Index); !caughtUp {
-			p.code, p.hint, p.detour = codeRetry, wire.LeaderHint{}, detour{}
+			p.code, p.hint, p.preferred = CodeRetry, wire.LeaderHint{}, preferredReplica{}
 		} else if code == codeTopicDenied {
-			p.code, p.hint, p.detour = code, wire.LeaderHint{}, detour{}
+			p.code, p.hint, p.preferred = code, wire.LeaderHint{}, preferredReplica{}
 		}
 	}
 }
 
 // hasOpenEnd reports whether a partition has been left with no end and no error.
-func (p *fetchPartition) hasOpenEnd() bool { return p.code == 0 && !p.detour.taken && p.read.End < 0 }
+func (p *fetchPartition) hasOpenEnd() bool {
+	return p.code == 0 && !p.preferred.taken && p.read.End < 0
+}
 
 // outcome is what to tell the client. After an error it is no offsets and no batches.
 func (p *fetchPartition) outcome() (_ offsets, batches [][]byte) {
 	if p.code != 0 {
 		return noOffsets, nil
-	} else if p.detour.taken {
-		return p.detour.offsets, nil
+	} else if p.preferred.taken {
+		return p.preferred.offsets, nil
 	}
 	return offsetsOf(p.read), p.read.Batches
 }

@@ -31,8 +31,8 @@ func (f *fetch) refuseWhole() int16 {
 // isInVain reports whether the reply would refuse some partitions, and have no events and nowhere to send the client.
 func (f *fetch) isInVain() (refused bool) {
 	for _, p := range f.partitions {
-		leads := p.detour.taken || p.hint.Known && p.hint.LeaderEpoch > p.LeaderEpoch
-		if p.read == nil || p.read.Bytes > 0 || leads || p.code != 0 && p.code != codeRetry {
+		leads := p.preferred.taken || p.hint.Known && p.hint.LeaderEpoch > p.LeaderEpoch
+		if p.read == nil || p.read.Bytes > 0 || leads || p.code != 0 && p.code != CodeRetry {
 			return false
 		}
 		refused = refused || p.code != 0

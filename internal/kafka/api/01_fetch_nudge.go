@@ -9,13 +9,13 @@ import (
 	"driftlog/internal/kafka/wire"
 )
 
-// A reader is a consumer, as a [traveller] (nudge.go).
-type reader fetch
+// A routedConsumer is a consumer, as a [routedClient] (nudge.go).
+type routedConsumer fetch
 
 // nudge takes back one read, if the client's map is at fault. The fetch then has fewer reads than partitions, and so does not
 // wait. A reader that strays in spite of that is sent back from each such partition.
 func (f *fetch) nudge() {
-	b, r, now := &f.call.conn.reading, (*reader)(f), f.server.now()
+	b, r, now := &f.call.conn.reading, (*routedConsumer)(f), f.server.now()
 	strays := func(p *fetchPartition) bool {
 		_, astray := r.strays(p.read.Partition, 0)
 		return astray
@@ -33,7 +33,7 @@ func (f *fetch) nudge() {
 		routes, insists := f.call.clientMap(), found == leadsElsewhere && b.rest > strayRest
 		// A hint keeps franz-go from asking for Metadata at once, which is the quicker way unless it has an alias.
 		if found == leadsToSilent && r.takesAliases() {
-			if f.brokers.aliasAbsent(routes, f.server.roll.Load(), func(*absence) bool { return true }); len(f.brokers) > 0 {
+			if f.brokers.aliasAbsent(routes, f.server.snapshot.Load(), func(*absence) bool { return true }); len(f.brokers) > 0 {
 				first.hint = f.brokers.hint(routes, first.read.Partition)
 			}
 		}
@@ -41,7 +41,7 @@ func (f *fetch) nudge() {
 			if p != first && !(insists && strays(p)) {
 				return false
 			}
-			if p.code = codeRetry; insists {
+			if p.code = CodeRetry; insists {
 				f.sendBack(p, routes)
 			}
 			f.server.metrics.nudged.Inc()
@@ -56,8 +56,8 @@ func (f *fetch) nudge() {
 
 // outlivedAliases is true of franz-go, once, when Metadata would no longer give it any alias. Until it asks it has a
 // living node's address twice, and if that node died, a classic member might be refused twice in a row (farewell.go).
-func (r *reader) outlivedAliases(b *bearing) bool {
-	now, c := r.server.roll.Load(), r.call.conn
+func (r *routedConsumer) outlivedAliases(b *routeState) bool {
+	now, c := r.server.snapshot.Load(), r.call.conn
 	if b.unaliased >= now.aliasedUntil || now.at < now.aliasedUntil {
 		return false
 	}
@@ -65,11 +65,11 @@ func (r *reader) outlivedAliases(b *bearing) bool {
 	return c.gets(compat.NudgeOnDeparture) && c.discovered.Load() && r.takesAliases()
 }
 
-func (r *reader) takesAliases() bool {
+func (r *routedConsumer) takesAliases() bool {
 	return r.call.version >= wire.FetchHintsVersion && r.call.conn.takesAliases()
 }
 
-func (r *reader) minds(a *absence) (time.Duration, bool) {
+func (r *routedConsumer) minds(a *absence) (time.Duration, bool) {
 	c := r.call.conn
 	if !a.silent {
 		return silenceDelay, c.gets(compat.NudgeOnDeparture)
@@ -82,19 +82,19 @@ func (r *reader) minds(a *absence) (time.Duration, bool) {
 
 // needs allows for what a fetch does not show: the reader's coordinator, and where it has been steered. franz-go
 // also puts its questions to any node that it knows of.
-func (r *reader) needs(a *absence) bool {
+func (r *routedConsumer) needs(a *absence) bool {
 	c := r.call
 	return a.owned() || r.Rack != "" || c.conn.gets(compat.NudgeOnDeparture) || a.strikes(clientOf(c.conn.Host(), c.clientID))
 }
 
 // heeds waits for the takeover, so that any node's Metadata has the news, and for the leader epoch that franz-go needs.
 // It needs none to hear of a node that has gone, and the epochs of other lanes do not rise for that.
-func (r *reader) heeds(a *absence, p format.Partition, age time.Duration) bool {
-	return a.raised(r.server.backend, p) || !a.silent && r.server.roll.Load().doesWithout(a.ID) || age >= raisePatience/2
+func (r *routedConsumer) heeds(a *absence, p format.Partition, age time.Duration) bool {
+	return a.raised(r.server.backend, p) || !a.silent && r.server.snapshot.Load().doesWithout(a.ID) || age >= raisePatience/2
 }
 
 // strays spares a nameless client, which may have been deflected to this node, and one whose only leader this is.
-func (r *reader) strays(p format.Partition, _ format.LaneID) (time.Duration, bool) {
+func (r *routedConsumer) strays(p format.Partition, _ format.LaneID) (time.Duration, bool) {
 	if r.call.isNameless() {
 		return 0, false
 	}

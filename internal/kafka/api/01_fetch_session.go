@@ -131,7 +131,7 @@ func (s *fetchSession) tell(incremental bool) []*fetchPartition {
 	waiting := s.partitions[:0]
 	for _, p := range s.partitions {
 		now, batches := p.outcome()
-		if !incremental || p.code != 0 || p.detour.taken || len(batches) > 0 || now != p.told {
+		if !incremental || p.code != 0 || p.preferred.taken || len(batches) > 0 || now != p.told {
 			told = append(told, p)
 		}
 		if p.told = now; len(batches) == 0 {

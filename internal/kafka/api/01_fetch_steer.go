@@ -21,8 +21,8 @@ const steerAgainAfter = 3 * time.Second
 // That node may look well to its peers while no client can reach it.
 const restPerAbsence = 8
 
-// An errand is a read that was sent to another node.
-type errand struct {
+// An referral is a read that was sent to another node.
+type referral struct {
 	wire.TopicPartition
 	offset int64
 	at     instant
@@ -32,7 +32,7 @@ type errand struct {
 type course struct {
 	steerFrom instant
 	// errand is the last one, until its partition comes back.
-	errand *errand
+	errand *referral
 	// answeredAt is when its last fetch ended, for [fetch.topUp].
 	answeredAt instant
 	// inVain is for [fetch.refuseWhole].
@@ -41,14 +41,14 @@ type course struct {
 	backlogs []format.Partition
 }
 
-// A detour sends a partition's reader to another node, as its preferred read replica (KIP-392).
-type detour struct {
+// A preferredReplica sends a partition's reader to another node, as its preferred read replica (KIP-392).
+type preferredReplica struct {
 	taken   bool
 	broker  int32
 	offsets offsets // of the partition, since it is not read
 }
 
-func (d detour) preferredReplica() int32 {
+func (d preferredReplica) id() int32 {
 	if !d.taken {
 		return -1
 	}
@@ -74,8 +74,8 @@ func (f *fetch) steer() {
 	f.takeBack(func(p *fetchPartition) bool {
 		broker, steered := f.server.backend.Steer(f.Rack, p.read)
 		if steered {
-			p.detour, course.steerFrom = detour{true, broker, offsetsOf(p.read)}, now+steerAgainAfter
-			course.errand = &errand{p.TopicPartition, p.Offset, now}
+			p.preferred, course.steerFrom = preferredReplica{true, broker, offsetsOf(p.read)}, now+steerAgainAfter
+			course.errand = &referral{p.TopicPartition, p.Offset, now}
 			f.server.metrics.steered.Inc()
 		}
 		return steered
@@ -123,6 +123,6 @@ func (f *fetch) sendBack(p *fetchPartition, routes clientMap) {
 	leader, leaderEpoch, known := routes.Leader(p.read.Partition)
 	current := p.LeaderEpoch == leaderEpoch || p.LeaderEpoch == lane.AnyLeaderEpoch && f.isSteerable()
 	if known && current && leader.ID != f.server.backend.Self().ID && f.takesDetours() {
-		p.detour = detour{taken: true, broker: leader.ID}
+		p.preferred = preferredReplica{taken: true, broker: leader.ID}
 	}
 }

@@ -95,7 +95,7 @@ func (e *fetchEncoder) partition(p *fetchPartition) {
 		e.NoTags()
 	}
 	if e.version >= wire.FetchRackVersion {
-		e.Int32(p.detour.preferredReplica())
+		e.Int32(p.preferred.id())
 	}
 	e.Length(totalBytes(batches))
 	if e.barePositions {

@@ -35,7 +35,7 @@ func TestLibrdkafkaKeepsItsPartitionsWhileSomeNodeKeepsItWaitingForAnOffset(t *t
 			s.fake.change(func() { s.fake.storeDown = true })
 			for range 3 {
 				ask[*kmsg.ListOffsetsResponse](asker, &kmsg.ListOffsetsRequest{Version: 7, Topics: []kmsg.ListOffsetsRequestTopic{{
-					Topic: "events", Partitions: []kmsg.ListOffsetsRequestTopicPartition{{CurrentLeaderEpoch: noLeaderEpoch, Timestamp: earliestTimestamp}},
+					Topic: "events", Partitions: []kmsg.ListOffsetsRequestTopicPartition{{CurrentLeaderEpoch: NoLeaderEpoch, Timestamp: earliestTimestamp}},
 				}}})
 			}
 			s.fake.change(func() { s.fake.storeDown = false })

@@ -95,7 +95,7 @@ func (s *Server) describeRoutes(ctx context.Context, req *kmsg.MetadataRequest, 
 		resp.ErrorCode = kerr.RebootstrapRequired.Code // a client that is set not to do that reads the rest
 	}
 	routes, own, away := s.newRouteView(), callOf(ctx).clientMap(), callOf(ctx).deflection(req)
-	view := picture{own.picks, away, routes.brokers, callOf(ctx).wideMapFor(req, own.client), nil, nil}
+	view := clientView{own.picks, away, routes.brokers, callOf(ctx).wideMapFor(req, own.client), nil, nil}
 	// Told of no leader, aiokafka drops a batch that has waited too long, and never fills the gap in its sequences. A refusal it retries for ever.
 	if callOf(ctx).mayBeAiokafka(req) {
 		view.standIns = []wire.Broker{s.backend.Self()}
@@ -186,14 +186,14 @@ func (c *call) mayBeAiokafka(req *kmsg.MetadataRequest) bool {
 // keepsNoLeader is true of a client that may never ask about the topic again, if it is told that a partition has none. A producer's requests create topics.
 // A marooned node does not stand in, or its clients would come straight back to it.
 func (c *conn) keepsNoLeader(req *kmsg.MetadataRequest) bool {
-	return c.gets(compat.StandInForReaders) && !req.AllowAutoTopicCreation && len(c.server.roll.Load().elsewhere) == 0
+	return c.gets(compat.StandInForReaders) && !req.AllowAutoTopicCreation && len(c.server.snapshot.Load().elsewhere) == 0
 }
 
 // standInsFor chooses alike at every node, or each reply would move all of a consumer's partitions. There are several,
 // so that it goes on fetching from a living node if one freezes.
 func (s *Server) standInsFor(client Client, listed []wire.Broker) []wire.Broker {
 	const most = 3
-	r, silent := s.roll.Load(), s.backend.Nodes().Silent // the roll lags, and forgets
+	r, silent := s.snapshot.Load(), s.backend.Nodes().Silent // the snapshot lags, and forgets
 	present := slices.DeleteFunc(slices.Clone(listed), func(b wire.Broker) bool { return r.absenceOf(b.ID) != nil || slices.Contains(silent, b.ID) })
 	if len(present) == 0 {
 		return []wire.Broker{s.backend.Self()} // which this client has reached
@@ -264,7 +264,7 @@ func (s *Server) findTopics(ctx context.Context, refs []wire.TopicRef) (found []
 		switch {
 		case topic == nil && !ref.ByID && !catalog.IsLegalName(ref.Name):
 			code = kerr.InvalidTopicException.Code
-		case code == codeRetry:
+		case code == CodeRetry:
 			code = kerr.LeaderNotAvailable.Code
 		}
 		found = append(found, foundTopic{ref, topic, code})

@@ -30,20 +30,20 @@ type partitionList struct {
 	flexible bool
 	encoded  []byte
 	brokers  []wire.Broker
-	routes   []listedRoute
+	routes   []PartitionRoute
 }
 
-// A listedRoute is one partition of a list, before any client's map is applied.
-type listedRoute struct {
-	lane format.LaneID
-	// placed says that the lane is known, and served that replicas begins with a Leader or a Server.
-	placed, served bool
-	leaderEpoch    int32
-	replicas       []int32
+// A PartitionRoute is one partition of a list, before any client's map is applied.
+type PartitionRoute struct {
+	Lane format.LaneID
+	// Placed says that the lane is known, and served that replicas begins with a Leader or a Server.
+	Placed, Served bool
+	LeaderEpoch    int32
+	Replicas       []int32
 }
 
-// A picture is how partitions are shown to one client, by whichever API it asks.
-type picture struct {
+// A clientView is how partitions are shown to one client, by whichever API it asks.
+type clientView struct {
 	picks Map         // nil if it is sent to the owners
 	away  *deflection // may be nil
 	// brokers are some that the reply lists, in the order of their ids.
@@ -55,28 +55,28 @@ type picture struct {
 	standIns []wire.Broker
 }
 
-func (c *call) picture() picture {
-	return picture{picks: c.clientMap().picks, brokers: c.conn.server.backend.Brokers()}
+func (c *call) picture() clientView {
+	return clientView{picks: c.clientMap().picks, brokers: c.conn.server.backend.Brokers()}
 }
 
-func (v picture) sameForAll() bool {
+func (v clientView) sameForAll() bool {
 	return v.picks == nil && v.away == nil && v.wide.nodes == nil && v.only == nil && len(v.standIns) == 0
 }
 
 // show fills in a partition of a list, and uses its slices again.
-func (v picture) show(p *kmsg.MetadataResponseTopicPartition, l *partitionList, index int32) {
+func (v clientView) show(p *kmsg.MetadataResponseTopicPartition, l *partitionList, index int32) {
 	route, picked := &l.routes[index], false
-	p.Partition, p.LeaderEpoch, p.ErrorCode = index, route.leaderEpoch, 0
+	p.Partition, p.LeaderEpoch, p.ErrorCode = index, route.LeaderEpoch, 0
 	if v.only != nil {
 		p.Leader, picked = v.only.ID, true
-	} else if route.placed && v.picks != nil {
-		p.Leader, picked = v.picks.Pick(route.lane, format.Partition{Topic: l.topic.ID, Index: index})
+	} else if route.Placed && v.picks != nil {
+		p.Leader, picked = v.picks.Pick(route.Lane, format.Partition{Topic: l.topic.ID, Index: index})
 	}
-	if !picked && !route.served && v.away != nil { // kafka-go does not retry an append that has no leader
+	if !picked && !route.Served && v.away != nil { // kafka-go does not retry an append that has no leader
 		p.Leader, picked = v.away.self, true
 	}
-	switch p.ISR = append(p.ISR[:0], route.replicas...); {
-	case !picked && route.served:
+	switch p.ISR = append(p.ISR[:0], route.Replicas...); {
+	case !picked && route.Served:
 		p.Leader = p.ISR[0]
 	case !picked && len(v.standIns) > 0:
 		p.Leader = v.standIns[(uint64(l.topic.ID)+uint64(index))%uint64(len(v.standIns))].ID
@@ -84,11 +84,11 @@ func (v picture) show(p *kmsg.MetadataResponseTopicPartition, l *partitionList, 
 	case !picked:
 		p.Leader, p.ErrorCode, p.Replicas = -1, kerr.LeaderNotAvailable.Code, append(p.Replicas[:0], p.ISR...)
 		return
-	case !route.served:
+	case !route.Served:
 		p.ISR = append(p.ISR[:0], p.Leader)
 	}
-	if route.placed && v.only == nil {
-		p.Leader = v.away.leader(p.Leader, route.lane, index)
+	if route.Placed && v.only == nil {
+		p.Leader = v.away.leader(p.Leader, route.Lane, index)
 	}
 	if !slices.Contains(p.ISR, p.Leader) {
 		p.ISR = append(p.ISR, p.Leader)
@@ -104,7 +104,7 @@ func (v picture) show(p *kmsg.MetadataResponseTopicPartition, l *partitionList, 
 }
 
 // withSecond gives a partition that its owner leads as many replicas as one that a member leads. Any node would serve it.
-func (v picture) withSecond(only []int32) []int32 {
+func (v clientView) withSecond(only []int32) []int32 {
 	for _, broker := range v.brokers {
 		if broker.ID != only[0] {
 			return append(only, broker.ID)
@@ -114,7 +114,7 @@ func (v picture) withSecond(only []int32) []int32 {
 }
 
 // encodedFor returns the shared bytes if it can.
-func (l partitionList) encodedFor(v picture) []byte {
+func (l partitionList) encodedFor(v clientView) []byte {
 	if v.sameForAll() {
 		return l.encoded
 	}
@@ -146,7 +146,7 @@ type partitionListKey struct {
 }
 
 // shown is for the APIs that describe a few partitions at a time.
-func (s *Server) shown(v picture, topic *catalog.Topic, index int32) (p kmsg.MetadataResponseTopicPartition) {
+func (s *Server) shown(v clientView, topic *catalog.Topic, index int32) (p kmsg.MetadataResponseTopicPartition) {
 	list := s.partitionList(partitionListKey{topic: topic, version: wire.MetadataLayout(math.MaxInt16)}, true)
 	v.show(&p, &list, index)
 	return p
@@ -183,12 +183,12 @@ func (s *Server) partitionList(key partitionListKey, flexible bool) partitionLis
 		routes := &routeView{routes: s.backend, replicas: map[int32][]int32{}, onlyOwners: key.onlyOwners}
 		e := wire.Encoder{Buf: make([]byte, 0, usualPartitionBytes*(1+topic.Partitions())), Flexible: flexible}
 		e.Length(int(topic.Partitions()))
-		listed := make([]listedRoute, topic.Partitions())
+		listed := make([]PartitionRoute, topic.Partitions())
 		for index := range topic.Partitions() {
 			p := routes.partition(topic, index)
 			e.MetadataPartition(&p, key.version)
 			lane, placed := s.backend.CrewOf(format.Partition{Topic: topic.ID, Index: index})
-			listed[index] = listedRoute{lane, placed, p.ErrorCode == 0, p.LeaderEpoch, p.Replicas}
+			listed[index] = PartitionRoute{lane, placed, p.ErrorCode == 0, p.LeaderEpoch, p.Replicas}
 		}
 		list = partitionList{key, flexible, e.Buf, routes.brokers, listed}
 		l.keep(list, s.transport.MaxCost()/2)

@@ -42,7 +42,7 @@ func (s *Server) offsetCommit(c *call, req *kmsg.OffsetCommitRequest) {
 		for i, asked := range topic.Partitions {
 			p, code := finder.partition(ref, asked.Partition)
 			outcomes[i].Partition, outcomes[i].ErrorCode = asked.Partition, groupTopicCode(code)
-			if asked.LeaderEpoch > noLeaderEpoch && req.Version >= commitEpochVersion {
+			if asked.LeaderEpoch > NoLeaderEpoch && req.Version >= commitEpochVersion {
 				c.conn.ownEpochs.Store(true)
 			}
 			if code == 0 {
@@ -72,8 +72,8 @@ func (s *Server) offsetCommit(c *call, req *kmsg.OffsetCommitRequest) {
 		}
 		err = c.conn.staying(err)
 		for i, code := range codes {
-			if *code = groupCode(err); err == nil {
-				*code = groupCode(errs[i])
+			if *code = GroupCode(err); err == nil {
+				*code = GroupCode(errs[i])
 			}
 		}
 		return resp

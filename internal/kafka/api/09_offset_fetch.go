@@ -36,7 +36,7 @@ type (
 	fetchedPartition = kmsg.OffsetFetchResponseGroupTopicPartition
 )
 
-var noCommit = group.Commit{Offset: -1, LeaderEpoch: noLeaderEpoch}
+var noCommit = group.Commit{Offset: -1, LeaderEpoch: NoLeaderEpoch}
 
 // askedGroups has each group once.
 func askedGroups(req *kmsg.OffsetFetchRequest) []askedGroup {
@@ -78,7 +78,7 @@ func (s *Server) offsetFetch(ctx context.Context, req *kmsg.OffsetFetchRequest) 
 	serial := c.committing.begin(s.now())
 	c.offsetFetches.begin(s.now())
 	commits, errs := s.fetchCommits(ctx, groups, byID, req.RequireStable)
-	c.offsetFetches.end(s.now(), slices.ContainsFunc(errs, func(err error) bool { return kerr.IsRetriable(kerr.ErrorForCode(groupCode(err))) }))
+	c.offsetFetches.end(s.now(), slices.ContainsFunc(errs, func(err error) bool { return kerr.IsRetriable(kerr.ErrorForCode(GroupCode(err))) }))
 	if len(groups) == 1 && slices.ContainsFunc(commits[0], func(commit group.Commit) bool { return commit.Unstable }) {
 		c.offsetFetches.noteUnstable(s.now())
 	}
@@ -143,7 +143,7 @@ func askAgain(outcome *kmsg.OffsetFetchResponseGroup, asked askedGroup) {
 		for _, topic := range asked.Topics {
 			unanswered := fetchedTopic{Topic: topic.Topic, TopicID: topic.TopicID}
 			for _, index := range topic.Partitions {
-				unanswered.Partitions = append(unanswered.Partitions, fetchedCommit(index, group.Commit{LeaderEpoch: noLeaderEpoch, Unstable: true}))
+				unanswered.Partitions = append(unanswered.Partitions, fetchedCommit(index, group.Commit{LeaderEpoch: NoLeaderEpoch, Unstable: true}))
 			}
 			outcome.Topics = append(outcome.Topics, unanswered)
 		}
@@ -160,7 +160,7 @@ func askAgain(outcome *kmsg.OffsetFetchResponseGroup, asked askedGroup) {
 func hideEpochs(topics []fetchedTopic) {
 	for _, topic := range topics {
 		for i := range topic.Partitions {
-			topic.Partitions[i].LeaderEpoch = noLeaderEpoch
+			topic.Partitions[i].LeaderEpoch = NoLeaderEpoch
 		}
 	}
 }

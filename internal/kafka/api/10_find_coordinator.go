@@ -48,9 +48,9 @@ func (c *conn) mayBeOnLastTry() bool {
 	return c.gets(compat.AwaitNews) && c.server.backend.Forwards() && c.server.someNodeRefuses()
 }
 
-// someNodeRefuses reports whether a node has lately died or left. The roll alone would say so a little late.
+// someNodeRefuses reports whether a node has lately died or left. The snapshot alone would say so a little late.
 func (s *Server) someNodeRefuses() bool {
-	r, nodes := s.roll.Load(), s.backend.Nodes()
+	r, nodes := s.snapshot.Load(), s.backend.Nodes()
 	return len(r.recent) > len(nodes.Brokers) && slices.ContainsFunc(r.recent, func(b wire.Broker) bool {
 		return !hasID(nodes.Brokers, b.ID) && !slices.Contains(nodes.Silent, b.ID)
 	})

@@ -26,10 +26,10 @@ func (s *Server) leaveGroup(c *call, req *kmsg.LeaveGroupRequest) {
 		if err == nil && req.Version < manyLeaversVersion {
 			err = errs[0]
 		}
-		resp := &kmsg.LeaveGroupResponse{ErrorCode: groupCode(err)}
+		resp := &kmsg.LeaveGroupResponse{ErrorCode: GroupCode(err)}
 		for i, err := range errs {
 			resp.Members = append(resp.Members, kmsg.LeaveGroupResponseMember{
-				MemberID: req.Members[i].MemberID, InstanceID: req.Members[i].InstanceID, ErrorCode: groupCode(err),
+				MemberID: req.Members[i].MemberID, InstanceID: req.Members[i].InstanceID, ErrorCode: GroupCode(err),
 			})
 		}
 		return resp

@@ -30,7 +30,7 @@ func (s *Server) syncGroup(c *call, req *kmsg.SyncGroupRequest) {
 	pending := ifAllowed(c.caller(), auth.Read, req.Group, c.groups().Sync, sync)
 	replyAfterRebalance(c, pending, func(synced group.Synced, err error) kmsg.Response {
 		return &kmsg.SyncGroupResponse{
-			ErrorCode: groupCode(err), MemberAssignment: synced.Assignment,
+			ErrorCode: GroupCode(err), MemberAssignment: synced.Assignment,
 			ProtocolType: nullIfEmpty(synced.ProtocolType), Protocol: nullIfEmpty(synced.Protocol),
 		}
 	})

@@ -28,7 +28,7 @@ func (s *Server) describeGroups(ctx context.Context, req *kmsg.DescribeGroupsReq
 	}, func(name string, description group.Description, err error) {
 		outcome := kmsg.DescribeGroupsResponseGroup{
 			Group: name, State: description.State, ProtocolType: description.ProtocolType, Protocol: description.Protocol,
-			ErrorCode: groupCode(err), AuthorizedOperations: authorizedOperations(ctx, req.IncludeAuthorizedOperations, auth.Group(name)),
+			ErrorCode: GroupCode(err), AuthorizedOperations: authorizedOperations(ctx, req.IncludeAuthorizedOperations, auth.Group(name)),
 		}
 		if errors.Is(err, kerr.GroupIDNotFound) {
 			outcome.State, outcome.ErrorMessage = "Dead", new("Group "+name+" not found.")

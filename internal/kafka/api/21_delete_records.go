@@ -35,7 +35,7 @@ func (s *Server) deleteRecords(ctx context.Context, req *kmsg.DeleteRecordsReque
 	}
 	s.backend.DeleteRecords(ctx, deletions)
 	for i, deletion := range deletions {
-		if answers[i].ErrorCode = partitionCode(deletion.Err); deletion.Err == nil {
+		if answers[i].ErrorCode = PartitionCode(deletion.Err); deletion.Err == nil {
 			answers[i].LowWatermark = deletion.Start
 		}
 	}

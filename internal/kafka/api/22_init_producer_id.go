@@ -23,7 +23,7 @@ func (s *Server) initProducerID(ctx context.Context, req *kmsg.InitProducerIDReq
 		return resp
 	}
 	if caller := callerOf(ctx); !caller.Allows(auth.IdempotentWrite, auth.Cluster) && !caller.AllowsSome(auth.Write, kmsg.ACLResourceTypeTopic) {
-		resp.ErrorCode = errClusterDenied.code
+		resp.ErrorCode = errClusterDenied.Code
 		return resp
 	}
 	id, err := s.backend.NewProducerID(ctx)

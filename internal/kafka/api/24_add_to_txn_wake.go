@@ -65,7 +65,7 @@ func (c *conn) wakeAgain() {
 
 // mayInheritSleepers is true just after some node has gone, since that may have been the one to wake them.
 func (s *Server) mayInheritSleepers(now instant) bool {
-	absences := s.roll.Load().absences
+	absences := s.snapshot.Load().absences
 	return len(absences) > 0 && now-absences[len(absences)-1].since < wakingTime && s.config.Transactions.Census().Open > 0
 }
 

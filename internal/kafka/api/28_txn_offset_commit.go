@@ -64,7 +64,7 @@ func (s *Server) txnOffsetCommit(c *call, req *kmsg.TxnOffsetCommitRequest) {
 		shared := c.conn.transactionCode(err, false)
 		for i, code := range codes {
 			if *code = shared; err == nil {
-				*code = groupCode(errs[i])
+				*code = GroupCode(errs[i])
 			}
 		}
 		return resp

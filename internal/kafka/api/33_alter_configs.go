@@ -33,8 +33,8 @@ func (s *Server) alterConfigs(ctx context.Context, req *kmsg.AlterConfigsRequest
 }
 
 var (
-	errOneBroker    = refusal{kerr.InvalidConfig.Code, "settings for one broker are not supported: a node has flags, and the cluster's are set with --entity-default"}
-	errGroupSetting = refusal{kerr.InvalidConfig.Code, "settings for one group are not supported"}
+	errOneBroker    = Refuse(kerr.InvalidConfig.Code, "settings for one broker are not supported: a node has flags, and the cluster's are set with --entity-default")
+	errGroupSetting = Refuse(kerr.InvalidConfig.Code, "settings for one group are not supported")
 )
 
 func (s *Server) configure(finder *topicFinder, key resourceKey, dryRun bool, edit func(overrides map[string]string)) error {

@@ -29,7 +29,7 @@ func (s *Server) weighLogDirs(_ *call, req *kmsg.DescribeLogDirsRequest) (bytes 
 func (s *Server) describeLogDirs(ctx context.Context, req *kmsg.DescribeLogDirsRequest) kmsg.Response {
 	finder, denied := s.newClusterFinder(ctx, auth.Describe)
 	if denied != nil {
-		return &kmsg.DescribeLogDirsResponse{ErrorCode: errClusterDenied.code}
+		return &kmsg.DescribeLogDirsResponse{ErrorCode: errClusterDenied.Code}
 	}
 	dir := kmsg.NewDescribeLogDirsResponseDir()
 	dir.Dir = logDirName

@@ -17,7 +17,7 @@ func (s *Server) deleteGroups(ctx context.Context, req *kmsg.DeleteGroupsRequest
 	askAboutEach(ctx, req.Groups, func(name string) shard.Pending[struct{}] {
 		return ifAllowed(callerOf(ctx), auth.Delete, name, callOf(ctx).groups().Delete, group.DeleteRequest{Group: name})
 	}, func(name string, _ struct{}, err error) {
-		resp.Groups = append(resp.Groups, kmsg.DeleteGroupsResponseGroup{Group: name, ErrorCode: groupCode(err)})
+		resp.Groups = append(resp.Groups, kmsg.DeleteGroupsResponseGroup{Group: name, ErrorCode: GroupCode(err)})
 	})
 	return resp
 }

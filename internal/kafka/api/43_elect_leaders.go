@@ -15,7 +15,7 @@ import (
 
 const preferredElection = 0
 
-var errElectionNotNeeded = refusal{kerr.ElectionNotNeeded.Code, "the partition has its preferred leader"}
+var errElectionNotNeeded = Refuse(kerr.ElectionNotNeeded.Code, "the partition has its preferred leader")
 
 // electLeaders answers a request for all partitions with none, as Kafka leaves out those that need no election.
 func (s *Server) electLeaders(ctx context.Context, req *kmsg.ElectLeadersRequest) kmsg.Response {
@@ -47,7 +47,7 @@ func (s *Server) elect(finder *topicFinder, topic string, index int32, kind int8
 	case owned:
 		return errElectionNotNeeded
 	case kind == preferredElection:
-		return refusal{kerr.PreferredLeaderNotAvailable.Code, ownerless}
+		return Refuse(kerr.PreferredLeaderNotAvailable.Code, ownerless)
 	}
-	return refusal{kerr.EligibleLeadersNotAvailable.Code, ownerless}
+	return Refuse(kerr.EligibleLeadersNotAvailable.Code, ownerless)
 }

@@ -58,11 +58,11 @@ func checkChanges(changes []settingChange) error {
 		case repeated[change.Name]:
 			return errRepeated
 		case change.Op < kmsg.IncrementalAlterConfigOpSet || change.Op > kmsg.IncrementalAlterConfigOpSubtract:
-			return refusal{kerr.InvalidRequest.Code, fmt.Sprintf("operation %d is not known", change.Op)}
+			return Refuse(kerr.InvalidRequest.Code, fmt.Sprintf("operation %d is not known", change.Op))
 		case change.Op != kmsg.IncrementalAlterConfigOpDelete && change.Value == nil:
 			return errNullSetting
 		case change.Op >= kmsg.IncrementalAlterConfigOpAppend && !isList:
-			return refusal{kerr.InvalidConfig.Code, change.Name + " is not a list"}
+			return Refuse(kerr.InvalidConfig.Code, change.Name+" is not a list")
 		}
 	}
 	return nil

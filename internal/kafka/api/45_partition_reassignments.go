@@ -15,8 +15,8 @@ import (
 )
 
 var (
-	errNothingToCancel = refusal{kerr.NoReassignmentInProgress.Code, "no reassignment is in progress"}
-	errNoReassignment  = refusal{codeUnsupported, "reassignment is not supported: nodes place partitions by themselves, and the store holds the data"}
+	errNothingToCancel = Refuse(kerr.NoReassignmentInProgress.Code, "no reassignment is in progress")
+	errNoReassignment  = Refuse(codeUnsupported, "reassignment is not supported: nodes place partitions by themselves, and the store holds the data")
 )
 
 func (s *Server) listPartitionReassignments(ctx context.Context, _ *kmsg.ListPartitionReassignmentsRequest) kmsg.Response {
@@ -48,7 +48,7 @@ func (s *Server) alterPartitionReassignments(ctx context.Context, req *kmsg.Alte
 }
 
 // reassign accepts the replicas that DescribeTopicPartitions gives this client, since those need no change.
-func (s *Server) reassign(finder *topicFinder, view picture, name string, asked kmsg.AlterPartitionAssignmentsRequestTopicPartition) error {
+func (s *Server) reassign(finder *topicFinder, view clientView, name string, asked kmsg.AlterPartitionAssignmentsRequestTopicPartition) error {
 	switch topic, code := finder.topicWith(wire.TopicRef{Name: name}, asked.Partition); {
 	case topic == nil:
 		return topicError(code)

@@ -15,7 +15,7 @@ import (
 func (s *Server) offsetDelete(ctx context.Context, req *kmsg.OffsetDeleteRequest) kmsg.Response {
 	finder := s.newTopicFinder(ctx, auth.Read)
 	if err := finder.refresh(); err != nil {
-		return &kmsg.OffsetDeleteResponse{ErrorCode: groupCode(err)}
+		return &kmsg.OffsetDeleteResponse{ErrorCode: GroupCode(err)}
 	}
 	deletion := group.DeleteCommitsRequest{Group: req.Group}
 	resp := kmsg.NewPtrOffsetDeleteResponse()
@@ -33,10 +33,10 @@ func (s *Server) offsetDelete(ctx context.Context, req *kmsg.OffsetDeleteRequest
 	}
 	errs, err := ifAllowed(callerOf(ctx), auth.Delete, req.Group, callOf(ctx).groups().DeleteCommits, deletion).Wait(ctx)
 	if err != nil {
-		return &kmsg.OffsetDeleteResponse{ErrorCode: groupCode(err)}
+		return &kmsg.OffsetDeleteResponse{ErrorCode: GroupCode(err)}
 	}
 	for i, err := range errs {
-		*codes[i] = groupCode(err)
+		*codes[i] = GroupCode(err)
 	}
 	return resp
 }

@@ -13,7 +13,7 @@ import (
 
 func (s *Server) describeClientQuotas(ctx context.Context, _ *kmsg.DescribeClientQuotasRequest) kmsg.Response {
 	if !callerOf(ctx).Allows(auth.DescribeConfigs, auth.Cluster) {
-		return &kmsg.DescribeClientQuotasResponse{ErrorCode: errClusterDenied.code}
+		return &kmsg.DescribeClientQuotasResponse{ErrorCode: errClusterDenied.Code}
 	}
 	return &kmsg.DescribeClientQuotasResponse{Entries: []kmsg.DescribeClientQuotasResponseEntry{}}
 }

@@ -21,7 +21,7 @@ const (
 	listedProducerBytes = 256
 )
 
-func partitionsToRoll(req *kmsg.DescribeProducersRequest) (count int) {
+func partitionsToDescribe(req *kmsg.DescribeProducersRequest) (count int) {
 	for _, topic := range req.Topics {
 		count += len(topic.Partitions)
 	}
@@ -29,13 +29,13 @@ func partitionsToRoll(req *kmsg.DescribeProducersRequest) (count int) {
 }
 
 func (s *Server) weighProducers(_ *call, req *kmsg.DescribeProducersRequest) int {
-	return s.upToRoom(listedProducerBytes * min(partitionsToRoll(req)*maxListedProducers, maxAllListedProducers))
+	return s.upToRoom(listedProducerBytes * min(partitionsToDescribe(req)*maxListedProducers, maxAllListedProducers))
 }
 
 func (s *Server) describeProducers(ctx context.Context, req *kmsg.DescribeProducersRequest) kmsg.Response {
 	resp := &kmsg.DescribeProducersResponse{Topics: make([]kmsg.DescribeProducersResponseTopic, len(req.Topics))}
-	finder, others := s.newTopicFinder(ctx, auth.Read), min(maxListedProducers, maxAllListedProducers/max(1, partitionsToRoll(req)))
-	var rolls []lane.Roll
+	finder, others := s.newTopicFinder(ctx, auth.Read), min(maxListedProducers, maxAllListedProducers/max(1, partitionsToDescribe(req)))
+	var questions []lane.Roll
 	var answers []*kmsg.DescribeProducersResponseTopicPartition
 	asked := map[wire.TopicPartition]bool{}
 	for i, topic := range req.Topics {
@@ -48,16 +48,16 @@ func (s *Server) describeProducers(ctx context.Context, req *kmsg.DescribeProduc
 			partition, code := finder.partition(key.Topic, index)
 			asked[key], partitions = true, append(partitions, kmsg.DescribeProducersResponseTopicPartition{Partition: index, ErrorCode: code})
 			if code == 0 {
-				rolls, answers = append(rolls, lane.Roll{Partition: partition, MaxOthers: others}), append(answers, &partitions[len(partitions)-1])
+				questions, answers = append(questions, lane.Roll{Partition: partition, MaxOthers: others}), append(answers, &partitions[len(partitions)-1])
 			}
 		}
 		resp.Topics[i] = kmsg.DescribeProducersResponseTopic{Topic: topic.Topic, Partitions: partitions}
 	}
-	s.backend.CallRolls(ctx, rolls)
+	s.backend.DescribeProducers(ctx, questions)
 	now := time.Now()
-	for i, roll := range rolls {
-		answers[i].ErrorCode = partitionCode(roll.Err)
-		for _, p := range roll.Producers {
+	for i, answered := range questions {
+		answers[i].ErrorCode = PartitionCode(answered.Err)
+		for _, p := range answered.Producers {
 			active := kmsg.DescribeProducersResponseTopicPartitionActiveProducer{
 				ProducerID: p.ID, ProducerEpoch: int32(p.Epoch), LastSequence: p.LastSequence, LastTimestamp: -1, CurrentTxnStartOffset: p.OpenFrom,
 			}

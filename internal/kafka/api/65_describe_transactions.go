@@ -28,7 +28,7 @@ func (s *Server) describeTransactions(ctx context.Context, req *kmsg.DescribeTra
 	}
 	askAboutEach(ctx, req.TransactionalIDs, ask, func(id string, d transaction.Description, err error) {
 		resp.TransactionStates = append(resp.TransactionStates, kmsg.DescribeTransactionsResponseTransactionState{
-			ErrorCode: groupCode(err), TransactionalID: id, State: d.State, TimeoutMillis: int32(d.Timeout.Milliseconds()),
+			ErrorCode: GroupCode(err), TransactionalID: id, State: d.State, TimeoutMillis: int32(d.Timeout.Milliseconds()),
 			StartTimestamp: d.Began, ProducerID: d.Epoch.ProducerID, ProducerEpoch: d.Epoch.Number, Topics: s.transactionTopics(caller, d.Partitions),
 		})
 	})

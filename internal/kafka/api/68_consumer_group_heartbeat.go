@@ -76,7 +76,7 @@ func mayDescribeAll(caller *auth.Session, topics []string) bool {
 
 func standingResponse(standing group.Standing, err error) *kmsg.ConsumerGroupHeartbeatResponse {
 	if err != nil {
-		return &kmsg.ConsumerGroupHeartbeatResponse{ErrorCode: groupCode(err), ErrorMessage: new(messageOf(err))}
+		return &kmsg.ConsumerGroupHeartbeatResponse{ErrorCode: GroupCode(err), ErrorMessage: new(messageOf(err))}
 	}
 	resp := &kmsg.ConsumerGroupHeartbeatResponse{
 		MemberID: &standing.Member, MemberEpoch: standing.Epoch,

@@ -30,7 +30,7 @@ func (s *Server) consumerGroupDescribe(ctx context.Context, req *kmsg.ConsumerGr
 			description, err = group.ConsumerDescription{}, kerr.TopicAuthorizationFailed
 		}
 		outcome := kmsg.ConsumerGroupDescribeResponseGroup{
-			ErrorCode: groupCode(err), ErrorMessage: nullIfEmpty(messageOf(err)),
+			ErrorCode: GroupCode(err), ErrorMessage: nullIfEmpty(messageOf(err)),
 			Group: name, State: description.State, Epoch: description.Epoch, AssignmentEpoch: description.Epoch,
 			AssignorName: description.Assignor, AuthorizedOperations: authorizedOperations(ctx, req.IncludeAuthorizedOperations, auth.Group(name)),
 		}

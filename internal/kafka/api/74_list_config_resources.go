@@ -23,7 +23,7 @@ func (s *Server) weighConfigResources(*call, *kmsg.ListConfigResourcesRequest) (
 func (s *Server) listConfigResources(ctx context.Context, req *kmsg.ListConfigResourcesRequest) kmsg.Response {
 	resp := kmsg.NewPtrListConfigResourcesResponse()
 	if !callerOf(ctx).Allows(auth.DescribeConfigs, auth.Cluster) {
-		resp.ErrorCode = errClusterDenied.code
+		resp.ErrorCode = errClusterDenied.Code
 		return resp
 	}
 	wants := func(kind kmsg.ConfigResourceType) bool {

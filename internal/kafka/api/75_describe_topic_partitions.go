@@ -70,7 +70,7 @@ func (s *Server) topicsToDescribe(ctx context.Context, req *kmsg.DescribeTopicPa
 	return s.findTopics(ctx, refs)
 }
 
-func (s *Server) describePartitions(view picture, found foundTopic, first, most int32) kmsg.DescribeTopicPartitionsResponseTopic {
+func (s *Server) describePartitions(view clientView, found foundTopic, first, most int32) kmsg.DescribeTopicPartitionsResponseTopic {
 	t := kmsg.NewDescribeTopicPartitionsResponseTopic()
 	t.Topic, t.ErrorCode = &found.ref.Name, found.code
 	if found.topic != nil {

@@ -17,8 +17,8 @@ import (
 // nodes make the same ones. This file keeps what that takes: which nodes are absent, and the crews that they were in.
 
 const (
-	// rollInterval is how often the nodes are looked at.
-	rollInterval = 50 * time.Millisecond
+	// ObserveInterval is how often the nodes are looked at.
+	ObserveInterval = 50 * time.Millisecond
 	// mapMemory is how long a client may go on using a node that has left its map. It is nudged off that well before.
 	mapMemory = 2 * time.Minute
 	// absenceMemory outlasts an alias, which a client keeps until it asks for Metadata: every 5 minutes, if nothing fails.
@@ -31,8 +31,8 @@ const (
 	longSilence = time.Second
 )
 
-// A roll is what the server last saw of the nodes. It never changes.
-type roll struct {
+// A nodeSnapshot is what the server last saw of the nodes. It never changes.
+type nodeSnapshot struct {
 	at    instant
 	crews []Crew
 	// uneasyUntil is stayPatience after some node was last frozen, unless it is rather this one that is cut off.
@@ -52,12 +52,12 @@ type roll struct {
 	silentSince        instant
 	// othersCameAt is when the first of the other brokers came, or 0 if every client has been told of one, or there is none.
 	othersCameAt instant
-	// news is closed by the next roll that [roll.isNews]. That wakes the fetches which are waiting.
+	// news is closed by the next snapshot that [nodeSnapshot.isNews]. That wakes the fetches which are waiting.
 	news chan struct{}
 }
 
 // isNews reports whether some absence is so recent that a reader's nudge may just have fallen due.
-func (r *roll) isNews() bool {
+func (r *nodeSnapshot) isNews() bool {
 	return len(r.absences) > 0 && r.at-r.absences[len(r.absences)-1].since <= raisePatience
 }
 
@@ -78,7 +78,7 @@ type absence struct {
 }
 
 // absenceOf is nil if the node is present, or is not known.
-func (r *roll) absenceOf(id int32) *absence {
+func (r *nodeSnapshot) absenceOf(id int32) *absence {
 	if i := slices.IndexFunc(r.absences, func(a absence) bool { return a.ID == id }); i >= 0 {
 		return &r.absences[i]
 	}
@@ -86,7 +86,7 @@ func (r *roll) absenceOf(id int32) *absence {
 }
 
 // doesWithout reports whether every lane has an owner, and a node is in no crew.
-func (r *roll) doesWithout(id int32) bool {
+func (r *nodeSnapshot) doesWithout(id int32) bool {
 	return !slices.ContainsFunc(r.crews, func(k Crew) bool { return k.Owner == -1 || k.Owner == id || slices.Contains(k.Members, id) })
 }
 
@@ -94,11 +94,11 @@ func (r *roll) doesWithout(id int32) bool {
 // TCP's next try, as long again as the cut has lasted, and Java sends the node no other meanwhile. A reset during the cut would have been lost.
 func (c *conn) isStale() bool {
 	fetchedAt := instant(c.fetchedAt.Load())
-	return fetchedAt != 0 && fetchedAt+longSilence < c.server.roll.Load().backAt
+	return fetchedAt != 0 && fetchedAt+longSilence < c.server.snapshot.Load().backAt
 }
 
 // frozen counts the nodes that have lately dropped out in silence.
-func (r *roll) frozen() (count int) {
+func (r *nodeSnapshot) frozen() (count int) {
 	for _, a := range r.absences {
 		if a.silent && !a.listed && r.at-a.since < mapMemory {
 			count++
@@ -117,10 +117,10 @@ func (a *absence) owned() bool {
 	return slices.ContainsFunc(a.crews, func(k Crew) bool { return k.Owner == a.ID })
 }
 
-// A rollKeeper makes each roll from the last.
-type rollKeeper struct {
+// A Tracker makes each snapshot from the last.
+type Tracker struct {
 	routes Routes
-	last   roll
+	last   nodeSnapshot
 	epochs func(format.Partition) int32
 	// present are the brokers that were listed and not silent.
 	present []wire.Broker
@@ -142,9 +142,9 @@ type formerCrew struct {
 	until instant
 }
 
-func (s *Server) keepRoll() {
-	k := rollKeeper{routes: s.backend, listed: map[int32]listing{}, back: map[int32]instant{}}
-	ticker := time.NewTicker(rollInterval)
+func (s *Server) trackNodes() {
+	k := Tracker{routes: s.backend, listed: map[int32]listing{}, back: map[int32]instant{}}
+	ticker := time.NewTicker(ObserveInterval)
 	defer ticker.Stop()
 	for {
 		select {
@@ -154,21 +154,21 @@ func (s *Server) keepRoll() {
 			if received := s.transport.Received(); received != k.received {
 				k.received, k.heardAt = received, s.now()
 			}
-			last, next := s.roll.Load(), k.call(s.now(), s.firstListed.Load())
+			last, next := s.snapshot.Load(), k.next(s.now(), s.firstListed.Load())
 			if next.news = last.news; next.isNews() {
 				next.news = make(chan struct{})
 			}
-			if s.roll.Store(next); next.isNews() {
+			if s.snapshot.Store(next); next.isNews() {
 				close(last.news)
 			}
 		}
 	}
 }
 
-// call takes the brokers that were in the first reply to Metadata, if there has been one.
-func (k *rollKeeper) call(now instant, firstListed *[]wire.Broker) *roll {
+// next takes the brokers that were in the first reply to Metadata, if there has been one.
+func (k *Tracker) next(now instant, firstListed *[]wire.Broker) *nodeSnapshot {
 	nodes := k.routes.Nodes()
-	next := roll{at: now, crews: nodes.Crews, aliasedUntil: k.last.aliasedUntil}
+	next := nodeSnapshot{at: now, crews: nodes.Crews, aliasedUntil: k.last.aliasedUntil}
 	k.retire(nodes.Crews, now)
 	present := nodes.present()
 	absences := slices.Clone(k.last.absences)
@@ -216,7 +216,7 @@ func (k *rollKeeper) call(now instant, firstListed *[]wire.Broker) *roll {
 
 // begin does not give a node that has only just come back the benefit of the doubt again. One that is cut off
 // does that, between showing by its heartbeats that it lives and saying that it yields.
-func (k *rollKeeper) begin(b wire.Broker, now instant, declared bool) absence {
+func (k *Tracker) begin(b wire.Broker, now instant, declared bool) absence {
 	maps.DeleteFunc(k.back, func(_ int32, at instant) bool { return now-at > relapseTime })
 	_, relapsed := k.back[b.ID]
 	return absence{Broker: b, since: now, relapsed: relapsed, declared: declared, crews: k.crewsOf(b.ID), epochs: k.epochs}
@@ -236,7 +236,7 @@ func (n Nodes) present() []wire.Broker {
 }
 
 // retire remembers the crews that have changed. How many nodes a client has in each depends on how many crews there are.
-func (k *rollKeeper) retire(crews []Crew, now instant) {
+func (k *Tracker) retire(crews []Crew, now instant) {
 	k.former = slices.DeleteFunc(k.former, func(f formerCrew) bool { return now-f.until > mapMemory })
 	for i, was := range k.last.crews {
 		if len(crews) != len(k.last.crews) || !crews[i].equal(was) {
@@ -249,7 +249,7 @@ func (k Crew) equal(other Crew) bool {
 	return k.Lane == other.Lane && k.Owner == other.Owner && slices.Equal(k.Members, other.Members) && slices.Equal(k.Crowding, other.Crowding)
 }
 
-func (k *rollKeeper) crewsOf(id int32) (crews []Crew) {
+func (k *Tracker) crewsOf(id int32) (crews []Crew) {
 	for _, f := range k.former {
 		crews = append(crews, f.Crew)
 	}
@@ -258,7 +258,7 @@ func (k *rollKeeper) crewsOf(id int32) (crews []Crew) {
 	return slices.Clone(crews)
 }
 
-func (k *rollKeeper) list(brokers []wire.Broker, now instant) (recent []wire.Broker) {
+func (k *Tracker) list(brokers []wire.Broker, now instant) (recent []wire.Broker) {
 	for _, b := range brokers {
 		k.listed[b.ID] = listing{b, cmp.Or(k.listed[b.ID].since, now), now}
 	}
@@ -269,7 +269,7 @@ func (k *rollKeeper) list(brokers []wire.Broker, now instant) (recent []wire.Bro
 	return recent
 }
 
-func (k *rollKeeper) othersSince(brokers []wire.Broker, firstListed *[]wire.Broker) (since instant) {
+func (k *Tracker) othersSince(brokers []wire.Broker, firstListed *[]wire.Broker) (since instant) {
 	for _, b := range brokers {
 		switch came := k.listed[b.ID].since; {
 		case b.ID == k.routes.Self().ID:
@@ -292,7 +292,7 @@ func (k *rollKeeper) othersSince(brokers []wire.Broker, firstListed *[]wire.Brok
 // If one was an append, it sends that again as if it had never left, whatever its retries. So a producer keeps each broker until
 // its partitions have moved and its requests are answered: a node that stops at its own address, and a silent one at its alias.
 func (c *call) lingering(req *kmsg.MetadataRequest, noTopics bool) []wire.Broker {
-	r := c.conn.server.roll.Load()
+	r := c.conn.server.snapshot.Load()
 	switch {
 	case c.isNameless():
 		return r.recent

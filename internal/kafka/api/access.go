@@ -17,8 +17,8 @@ var (
 	codeTopicDenied = kerr.TopicAuthorizationFailed.Code
 	codeGroupDenied = kerr.GroupAuthorizationFailed.Code
 
-	errTopicDenied   = refusal{codeTopicDenied, "no ACL allows this on the topic"}
-	errClusterDenied = refusal{kerr.ClusterAuthorizationFailed.Code, "no ACL allows this on the cluster"}
+	errTopicDenied   = Refuse(codeTopicDenied, "no ACL allows this on the topic")
+	errClusterDenied = Refuse(kerr.ClusterAuthorizationFailed.Code, "no ACL allows this on the cluster")
 )
 
 const operationsOmitted = math.MinInt32

@@ -126,7 +126,7 @@ func (c *rawClient) errorCodes(req kmsg.Request) []int16 {
 }
 
 func isDenial(code int16) bool {
-	return code == codeTopicDenied || code == codeGroupDenied || code == codeTransactionDenied || code == errClusterDenied.code
+	return code == codeTopicDenied || code == codeGroupDenied || code == codeTransactionDenied || code == errClusterDenied.Code
 }
 
 var loginAPIs = []kmsg.Key{kmsg.ApiVersions, kmsg.SASLHandshake, kmsg.SASLAuthenticate}

@@ -8,8 +8,8 @@ import (
 // This file is what the APIs that change topics share.
 
 var (
-	errRepeated    = refusal{kerr.InvalidRequest.Code, "the request names this more than once"}
-	errNullSetting = refusal{kerr.InvalidConfig.Code, "a setting needs a value"}
+	errRepeated    = Refuse(kerr.InvalidRequest.Code, "the request names this more than once")
+	errNullSetting = Refuse(kerr.InvalidConfig.Code, "a setting needs a value")
 )
 
 // repeats returns the keys that more than one item has. Kafka refuses all such items.

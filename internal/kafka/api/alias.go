@@ -18,7 +18,7 @@ func (c *conn) takesAliases() bool { return c.gets(compat.Aliases) }
 // isForsaken is true of a producer's connection to a node that is cut off. Its client is being sent to an alias, and will send
 // everything again there. But TCP would deliver the first copies once the cut heals, and the owners would search their logs for each.
 func (c *conn) isForsaken() bool {
-	return c.server.roll.Load().cutOff && c.produced.Load() && c.takesAliases()
+	return c.server.snapshot.Load().cutOff && c.produced.Load() && c.takesAliases()
 }
 
 func hasID(brokers []wire.Broker, id int32) bool { return indexOfID(brokers, id) >= 0 }
@@ -34,7 +34,7 @@ func indexOfID(brokers []wire.Broker, id int32) int {
 }
 
 // aliasAbsent names an alias for each node that the client may be using, or may yet ask for Metadata.
-func (h *hintedBrokers) aliasAbsent(routes clientMap, r *roll, bears func(*absence) bool) {
+func (h *hintedBrokers) aliasAbsent(routes clientMap, r *nodeSnapshot, bears func(*absence) bool) {
 	h.alias(routes, r, slices.DeleteFunc(slices.Clone(r.absences), func(a absence) bool {
 		return !bears(&a) || !(a.silent && r.at-a.since < mapMemory) && !a.strikes(routes.client)
 	}))
@@ -47,7 +47,7 @@ func (c *call) keptAliases() []wire.Broker {
 		return nil
 	}
 	var kept hintedBrokers
-	r, routes := c.conn.server.roll.Load(), c.clientMap()
+	r, routes := c.conn.server.snapshot.Load(), c.clientMap()
 	kept.alias(routes, r, slices.DeleteFunc(slices.Clone(r.absences), func(a absence) bool {
 		return !a.silent || r.at-a.since > lingerTime || !a.strikes(routes.client)
 	}))
@@ -65,7 +65,7 @@ func (c *call) withoutShut(named []wire.Broker, topics int) []wire.Broker {
 	if !c.asksAnyBroker(topics) {
 		return named
 	}
-	r := c.conn.server.roll.Load()
+	r := c.conn.server.snapshot.Load()
 	return slices.DeleteFunc(named, func(b wire.Broker) bool {
 		a := r.absenceOf(b.ID)
 		return a != nil && a.declared && !a.listed
@@ -75,7 +75,7 @@ func (c *call) withoutShut(named []wire.Broker, topics int) []wire.Broker {
 // alias adds those of some brokers that are still absent, each at the address of the client's alias for it.
 // It adds the living too, since the client may have one of them at an earlier alias.
 // After a failure a node does this for thousands of clients at once, so its cost must not grow with the square of the nodes.
-func (h *hintedBrokers) alias(routes clientMap, r *roll, absent []absence) {
+func (h *hintedBrokers) alias(routes clientMap, r *nodeSnapshot, absent []absence) {
 	living, hinted := routes.routes.Nodes().present(), *h
 	absent = slices.DeleteFunc(absent, func(a absence) bool { return hasID(living, a.ID) || hasID(hinted, a.ID) })
 	// A node that has just lost most of the others may be the one that is cut off, and must not draw all clients to itself.

@@ -63,7 +63,7 @@ func TestEachProducerHearsOfASilentNodeInItsOwnWayAndOnce(t *testing.T) {
 				}
 				for _, first := range []bool{true, false} {
 					resp := ask[*kmsg.ProduceResponse](c, produceRequest(11, "events", event))
-					refused := resp.Topics[0].Partitions[0].ErrorCode == codeRetry
+					refused := resp.Topics[0].Partitions[0].ErrorCode == CodeRetry
 					hasAlias := slices.ContainsFunc(resp.Brokers, func(b kmsg.ProduceResponseBroker) bool { return b.NodeID == otherBroker.ID && b.Host == "self" })
 					mustRebootstrap := ask[*kmsg.MetadataResponse](c, &kmsg.MetadataRequest{Version: 13}).ErrorCode == kerr.RebootstrapRequired.Code
 					if refused != (first && test.refused) || hasAlias != (first && test.hasAlias) || mustRebootstrap != (first && test.mustRebootstrap) {
@@ -168,13 +168,13 @@ func TestEachFailureIsToldOnceItsLeaderEpochHasComeHoweverSoonAfterTheLast(t *te
 		s.fake.change(func() { s.fake.idle = living })
 		c := s.dialAs("kgo", "v1.22.4")
 		for i, frozen := range []bool{true, false, true} {
-			time.Sleep(2 * rollInterval)
+			time.Sleep(2 * ObserveInterval)
 			s.fake.change(func() {
 				if s.fake.idle = living[i+1:]; frozen {
 					s.fake.silent = append(slices.Clip(s.fake.silent), living[i].ID)
 				}
 			})
-			time.Sleep(silenceDelay + 2*rollInterval)
+			time.Sleep(silenceDelay + 2*ObserveInterval)
 			if refused, _ := c.hintOf(); refused {
 				t.Errorf("failure %d: refused at the old leader epoch", i)
 			}
@@ -201,7 +201,7 @@ func TestANodeThatOnlyStallsLosesNoClient(t *testing.T) {
 					s.fake.idle, s.fake.silent = nil, []int32{otherBroker.ID}
 				}
 			})
-			time.Sleep(silenceDelay - 2*rollInterval)
+			time.Sleep(silenceDelay - 2*ObserveInterval)
 			s.fake.change(func() { s.fake.raises++ })
 			if refused, _ := c.hintOf(); refused {
 				t.Error("it was refused")
@@ -219,7 +219,7 @@ func TestJavaIsToldOfASilentNodeUntilItIsToldToRebootstrap(t *testing.T) {
 		time.Sleep(time.Second)
 		s.fake.change(func() { s.fake.idle, s.fake.silent = nil, []int32{otherBroker.ID} })
 		for began := time.Now(); ; {
-			time.Sleep(2 * rollInterval)
+			time.Sleep(2 * ObserveInterval)
 			resp := ask[*kmsg.MetadataResponse](c, &kmsg.MetadataRequest{Version: 13})
 			if resp.ErrorCode == kerr.RebootstrapRequired.Code {
 				return
@@ -258,7 +258,7 @@ func TestFranzGoIsNotGivenTheAddressOfAnOwnerThatClientsCannotReach(t *testing.T
 			time.Sleep(lingerTime)
 		}
 		s.fake.change(func() { s.fake.idle, s.fake.silent, s.fake.shunned = []wire.Broker{otherBroker}, nil, nil })
-		if time.Sleep(2 * rollInterval); !listed("kgo", topic) {
+		if time.Sleep(2 * ObserveInterval); !listed("kgo", topic) {
 			t.Error("it is not listed once it is back")
 		}
 	})

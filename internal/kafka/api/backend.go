@@ -169,6 +169,6 @@ type Log interface {
 	Lookup(ctx context.Context, lookups []lane.Lookup)
 	// DeleteRecords returns once the partitions' new starts are in the store.
 	DeleteRecords(ctx context.Context, deletions []lane.Deletion)
-	// CallRolls has the partitions' owners list their producers.
-	CallRolls(ctx context.Context, rolls []lane.Roll)
+	// DescribeProducers has the partitions' owners list their producers.
+	DescribeProducers(ctx context.Context, rolls []lane.Roll)
 }

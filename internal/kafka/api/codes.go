@@ -11,13 +11,13 @@ import (
 	"driftlog/internal/log/lane"
 )
 
-// codeRetry answers for a partition after any fault. It is the one code on which every client
+// CodeRetry answers for a partition after any fault. It is the one code on which every client
 // refreshes its metadata and tries again with the same sequence, epoch and position.
-var codeRetry = kerr.NotLeaderForPartition.Code
+var CodeRetry = kerr.NotLeaderForPartition.Code
 
-// codeInDoubt takes its place for a batch that may be stored all the same. Clients retry it too, if need be at the
+// CodeInDoubt takes its place for a batch that may be stored all the same. Clients retry it too, if need be at the
 // same node, which then passes the batch on or sends them elsewhere.
-var codeInDoubt = kerr.RequestTimedOut.Code
+var CodeInDoubt = kerr.RequestTimedOut.Code
 
 // codeUnsupported refuses what Driftlog does not have. An ACL failure is never given instead.
 var codeUnsupported = kerr.UnsupportedVersion.Code
@@ -27,7 +27,7 @@ type errorCode struct {
 	code *kerr.Error
 }
 
-// partitionCodes leaves to codeRetry all that a fault can cause in an append: a lost lane, a
+// partitionCodes leaves to CodeRetry all that a fault can cause in an append: a lost lane, a
 // batch that overtakes another, a store that is slow or failing.
 var partitionCodes = []errorCode{
 	{lane.ErrNewLeaderEpoch, kerr.UnknownLeaderEpoch},
@@ -66,14 +66,14 @@ func codeIn(codes []errorCode, err error, otherwise int16) int16 {
 			return known.code.Code
 		}
 	}
-	if refused, ok := errors.AsType[refusal](err); ok {
-		return refused.code
+	if refused, ok := errors.AsType[Refusal](err); ok {
+		return refused.Code
 	}
 	return otherwise
 }
 
-// partitionCode is for the outcome of an append, a read or a lookup.
-func partitionCode(err error) int16 { return codeIn(partitionCodes, err, codeRetry) }
+// PartitionCode is for the outcome of an append, a read or a lookup.
+func PartitionCode(err error) int16 { return codeIn(partitionCodes, err, CodeRetry) }
 
 // maxMessageBytes keeps a message that quotes a client within every version's limit.
 const maxMessageBytes = 1024
@@ -94,23 +94,26 @@ func adminOutcome(err error) (int16, *string) {
 	return codeIn(adminCodes, err, kerr.RequestTimedOut.Code), new(messageOf(err))
 }
 
-// A refusal is an error that arises in the protocol itself, and so knows its code.
-type refusal struct {
-	code    int16
-	message string
+// A Refusal is an error that arises in the protocol itself, and so knows its code.
+type Refusal struct {
+	Code    int16
+	Message string
 }
 
-func (r refusal) Error() string { return r.message }
+// Refuse returns an error that a client gets with this code.
+func Refuse(code int16, message string) Refusal { return Refusal{code, message} }
+
+func (r Refusal) Error() string { return r.Message }
 
 // topicError turns what a topicFinder says into an error for adminOutcome.
 func topicError(code int16) error {
 	switch code {
-	case codeRetry:
-		return errStoreSilent
+	case CodeRetry:
+		return ErrStoreSilent
 	case codeTopicDenied:
 		return errTopicDenied
 	}
-	return refusal{code, catalog.ErrUnknownTopic.Error()}
+	return Refuse(code, catalog.ErrUnknownTopic.Error())
 }
 
-var errStoreSilent = errors.New("the store did not answer in time")
+var ErrStoreSilent = errors.New("the store did not answer in time")

@@ -36,7 +36,7 @@ type conn struct {
 	// The reader's own.
 	login    login
 	clientID string
-	writing  bearing
+	writing  routeState
 	origin   origin
 	// transactingSince is before any of its transactional requests reached this machine.
 	transactingSince time.Time
@@ -60,7 +60,7 @@ type conn struct {
 	seeded atomic.Bool
 	// plain says that it has appended without idempotence.
 	plain atomic.Bool
-	// reverser is its client's key once a request [produce.reverses], and hushed says that it has been paused. They are for the server's [hush].
+	// reverser is its client's key once a request [produce.reverses], and hushed says that it has been paused. They are for the server's [Drain].
 	reverser atomic.Uint64
 	hushed   atomic.Bool
 	// These are guarded by the lock of the server's [senders].
@@ -83,7 +83,7 @@ type conn struct {
 
 	// These belong to the fetch, or the Metadata request, whose turn has come.
 	session         *fetchSession
-	reading, asking bearing
+	reading, asking routeState
 	course          course
 
 	// member says that it has taken part in a group, and ownEpochs that it has committed a leader epoch. They are for [conn.hidesCommittedEpochs].
@@ -105,7 +105,7 @@ type conn struct {
 func (s *Server) open(accepted *transport.Conn) transport.Protocol {
 	c := &conn{Conn: accepted, id: rand.Uint64(), server: s, accepted: s.now()}
 	c.origin.since, c.transactingSince = accepted.NotBefore(), accepted.NotBefore()
-	c.writing = newBearing(s.roll.Load())
+	c.writing = newRouteState(s.snapshot.Load())
 	c.reading, c.asking = c.writing, c.writing
 	c.ctx = context.WithValue(s.ctx, connKey{}, c)
 	if s.config.Guard == nil {

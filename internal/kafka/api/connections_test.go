@@ -136,7 +136,7 @@ func TestANodeIsCrowdedWhileAllItsConnectionsAreInUse(t *testing.T) {
 		s.fake.change(func() { s.fake.crew = []wire.Broker{otherBroker} }) // for all but partition 0
 		draft := batchtest.Draft(batchtest.Events(nil)...)
 		draft.ProducerID, draft.ProducerEpoch, draft.FirstSequence = 7, 0, 1
-		if got := s.dialAs("kgo", "v1.22.4").produce(produceRequest(11, "events", batchtest.Seal(draft), batchtest.Seal(draft))); got[0].ErrorCode != 0 || got[1].ErrorCode != codeRetry {
+		if got := s.dialAs("kgo", "v1.22.4").produce(produceRequest(11, "events", batchtest.Seal(draft), batchtest.Seal(draft))); got[0].ErrorCode != 0 || got[1].ErrorCode != CodeRetry {
 			t.Errorf("a stray should be nudged at once: %+v", got)
 		}
 		if time.Sleep(3 * time.Minute); s.Crowding() != 0 {

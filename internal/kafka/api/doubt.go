@@ -6,7 +6,7 @@ import "github.com/twmb/franz-go/pkg/kmsg"
 
 const reasonInDoubt = "the users and ACLs may be out of date"
 
-var errInDoubt = refusal{codeRetry, reasonInDoubt}
+var errInDoubt = Refuse(CodeRetry, reasonInDoubt)
 
 // passDoubt reports false if it has hung up on a request that has no code for "try again", and answered the call.
 // A node without authentication hangs up on nobody: it keeps back only events, and changes to lanes.

@@ -480,8 +480,8 @@ func (b *fakeBackend) Read(_ context.Context, reads []lane.Read, maxBytes int) <
 }
 
 // DeleteRecords deletes nothing. Its answer shows what was asked.
-// CallRolls knows one producer, whose transaction is open from the offset that is the partition's index.
-func (b *fakeBackend) CallRolls(_ context.Context, rolls []lane.Roll) {
+// DescribeProducers knows one producer, whose transaction is open from the offset that is the partition's index.
+func (b *fakeBackend) DescribeProducers(_ context.Context, rolls []lane.Roll) {
 	for i := range rolls {
 		rolls[i].Producers = []lane.Enrolled{{ID: 7, Epoch: 1, LastSequence: 2, OpenFrom: int64(rolls[i].Partition.Index)}}
 	}

@@ -15,7 +15,7 @@ import (
 // to drop it from their lists. Every node that they fetch from nudges them to. See journal/bugs/n5-stopped-coordinator.md.
 
 // refreshTime is from when a reader's nudge falls due until it has had its Metadata, with as long again to spare.
-const refreshTime = 2 * (rollInterval + newsTime)
+const refreshTime = 2 * (ObserveInterval + newsTime)
 
 // A farewell counts the open connections of such members.
 type farewell struct{ members atomic.Int64 }
@@ -33,8 +33,8 @@ func (f *farewell) leave(c *conn) {
 	}
 }
 
-// SeeMembersOff is the last step before Shutdown, for a node that left the brokers at some time, and whose lanes now have other owners.
-func (s *Server) SeeMembersOff(ctx context.Context, left time.Time) {
+// DrainGroupMembers is the last step before Shutdown, for a node that left the brokers at some time, and whose lanes now have other owners.
+func (s *Server) DrainGroupMembers(ctx context.Context, left time.Time) {
 	if s.farewell.members.Load() == 0 && !s.anotherIsStillListed() {
 		return
 	}
@@ -47,12 +47,12 @@ func (s *Server) SeeMembersOff(ctx context.Context, left time.Time) {
 // anotherIsStillListed reports whether some other node has gone so lately that members may not have dropped it yet. Their
 // coordinator need be neither of the two: a lookup goes to any node.
 func (s *Server) anotherIsStillListed() bool {
-	r, nodes := s.roll.Load(), s.backend.Nodes()
+	r, nodes := s.snapshot.Load(), s.backend.Nodes()
 	return slices.ContainsFunc(r.recent, func(b wire.Broker) bool {
 		if b.ID == s.backend.Self().ID || hasID(nodes.Brokers, b.ID) || slices.Contains(nodes.Silent, b.ID) {
 			return false
 		}
 		a := r.absenceOf(b.ID)
-		return a == nil || r.at-a.since < silenceDelay+refreshTime // the roll may not have it yet
+		return a == nil || r.at-a.since < silenceDelay+refreshTime // the snapshot may not have it yet
 	})
 }

@@ -112,7 +112,7 @@ func TestAFranzGoMemberHasDroppedAStoppingCoordinatorByTheTimeThatItGoes(t *test
 		inVirtualTime(t, Config{}, func(t *testing.T, s *testServer) {
 			m := s.memberWithALateAlias(try)
 			s.loseCoordinator()
-			s.SeeMembersOff(t.Context(), time.Now())
+			s.DrainGroupMembers(t.Context(), time.Now())
 			m.port.close()
 			if slices.ContainsFunc(m.DiscoveredBrokers(), func(b *kgo.Broker) bool {
 				_, err := b.Request(t.Context(), &kmsg.ApiVersionsRequest{})
@@ -160,7 +160,7 @@ func TestAFranzGoMemberThatIsNotFetchingOutlivesTheStopOfACoordinatorThatWasLate
 			m.PauseFetchTopics("events")
 			time.Sleep(time.Second)
 			s.loseCoordinator()
-			s.SeeMembersOff(t.Context(), time.Now())
+			s.DrainGroupMembers(t.Context(), time.Now())
 			m.port.close()
 			if gaveUp = m.givesUp(); gaveUp {
 				known.Shows(t, "refused-at-an-alias", "it gave up its session")
@@ -175,7 +175,7 @@ func TestOnlyFranzGosClassicMembersDelayAStop(t *testing.T) {
 		stays := func(sinceLeaving time.Duration) time.Duration {
 			time.Sleep(time.Millisecond) // for a connection to close
 			began := time.Now()
-			s.SeeMembersOff(t.Context(), began.Add(-sinceLeaving))
+			s.DrainGroupMembers(t.Context(), began.Add(-sinceLeaving))
 			return time.Since(began)
 		}
 		heartbeat := &kmsg.HeartbeatRequest{Version: 4, Group: ledger}
@@ -203,16 +203,16 @@ func TestANodeThatIsNoCoordinatorDelaysItsStopWhileMembersMayListAnotherThatHasG
 	}{
 		"both at once":            {nil, 0, farewell},
 		"the other just before":   {nil, silenceDelay, farewell},
-		"the other long before":   {nil, farewell + 3*rollInterval, 0},
+		"the other long before":   {nil, farewell + 3*ObserveInterval, 0},
 		"the other is only quiet": {[]int32{thirdBroker.ID}, 0, 0},
 	} {
 		inVirtualTime(t, Config{}, func(t *testing.T, s *testServer) {
 			s.fake.change(func() { s.fake.idle = []wire.Broker{otherBroker, thirdBroker} })
-			time.Sleep(time.Second + rollInterval/2)
+			time.Sleep(time.Second + ObserveInterval/2)
 			s.fake.change(func() { s.fake.idle, s.fake.silent = []wire.Broker{otherBroker}, test.silent })
 			time.Sleep(test.ago + time.Millisecond)
 			left := time.Now()
-			if s.SeeMembersOff(t.Context(), left); time.Since(left) != test.stays {
+			if s.DrainGroupMembers(t.Context(), left); time.Since(left) != test.stays {
 				t.Errorf("%s: it stays for %v", name, time.Since(left))
 			}
 		})

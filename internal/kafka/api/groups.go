@@ -46,7 +46,7 @@ const stayPatience = 5 * time.Second
 // mayHaveFrozenNode reports whether a member that looked for its coordinator might ask a node that will not answer, while
 // this one can serve it. A node that has just woken does not know yet.
 func (s *Server) mayHaveFrozenNode() bool {
-	r := s.roll.Load()
+	r := s.snapshot.Load()
 	woke := time.Since(s.config.Pauses.WokeAt()) < stayPatience
 	return r.absenceOf(s.backend.Self().ID) == nil && (woke || r.at < r.uneasyUntil)
 }
@@ -54,7 +54,7 @@ func (s *Server) mayHaveFrozenNode() bool {
 // staying takes the outcome of a heartbeat or a commit. If that would have Java look for its coordinator at a bad time,
 // Java is told to try again here. Any node serves any group, and nothing ends its wait for a frozen one.
 func (c *conn) staying(err error) error {
-	if code := groupCode(err); code != kerr.NotCoordinator.Code && code != kerr.CoordinatorNotAvailable.Code {
+	if code := GroupCode(err); code != kerr.NotCoordinator.Code && code != kerr.CoordinatorNotAvailable.Code {
 		c.failingSince.Store(0)
 		return err
 	}
@@ -66,9 +66,9 @@ func (c *conn) staying(err error) error {
 	return err
 }
 
-// groupCode is for the outcome of a request to the coordinator. Any other fault, such as a
+// GroupCode is for the outcome of a request to the coordinator. Any other fault, such as a
 // store that does not answer, makes the client find the coordinator again and retry.
-func groupCode(err error) int16 {
+func GroupCode(err error) int16 {
 	if err == nil {
 		return 0
 	}
@@ -78,10 +78,10 @@ func groupCode(err error) int16 {
 	return kerr.CoordinatorNotAvailable.Code
 }
 
-// repeatingCode is groupCode for a request that librdkafka would not repeat, once it had found
+// repeatingCode is GroupCode for a request that librdkafka would not repeat, once it had found
 // another coordinator. A storage error makes it do both. See journal/sessions.md.
 func (c *conn) repeatingCode(repeat compat.Set, err error) int16 {
-	code := groupCode(err)
+	code := GroupCode(err)
 	moved := code == kerr.NotCoordinator.Code || code == kerr.CoordinatorNotAvailable.Code
 	if moved && c.gets(repeat) {
 		return kerr.KafkaStorageError.Code
@@ -91,7 +91,7 @@ func (c *conn) repeatingCode(repeat compat.Set, err error) int16 {
 
 // groupTopicCode turns what a topicFinder says into a code for a group's request.
 func groupTopicCode(code int16) int16 {
-	if code == codeRetry {
+	if code == CodeRetry {
 		return kerr.CoordinatorNotAvailable.Code
 	}
 	return code

@@ -24,16 +24,16 @@ import (
 // So its new batches are refused from the start, and at once. Those in flight are waited for, so that no refusal is later behind an ack.
 
 const (
-	// hushThrottle outlasts a node that is stopping.
-	hushThrottle = 2 * time.Second
-	// hushGap is for acks and requests that are on the wire.
-	hushGap = 25 * time.Millisecond
+	// DrainThrottle outlasts a node that is stopping.
+	DrainThrottle = 2 * time.Second
+	// WireGap is for acks and requests that are on the wire.
+	WireGap = 25 * time.Millisecond
 )
 
-var errStopping = refusal{codeRetry, "this node is stopping"}
+var errStopping = Refuse(CodeRetry, "this node is stopping")
 
-// A hush is the requests of such producers.
-type hush struct {
+// A Drain is the requests of such producers.
+type Drain struct {
 	// seen says that there has been one.
 	seen, on   atomic.Bool
 	unanswered atomic.Int32
@@ -45,7 +45,7 @@ type hush struct {
 	reversers map[uint64]bool
 }
 
-func (h *hush) begin() {
+func (h *Drain) begin() {
 	h.seen.Store(true)
 	h.unanswered.Add(1)
 }
@@ -115,7 +115,7 @@ func (p *produce) sendOff() {
 func (s *Server) RefusedEarly() int64 { return s.hush.refused.Load() }
 
 // end returns the pause that the reply is to ask for.
-func (h *hush) end(p *produce) time.Duration {
+func (h *Drain) end(p *produce) time.Duration {
 	defer h.unanswered.Add(-1)
 	p.awaited = false
 	if !h.on.Load() || !p.pauses {
@@ -125,7 +125,7 @@ func (h *hush) end(p *produce) time.Duration {
 }
 
 // greet is the same for ApiVersions, which does not show what a client is. So it goes by the address and client.id.
-func (h *hush) greet(c *call) time.Duration {
+func (h *Drain) greet(c *call) time.Duration {
 	if !h.on.Load() || !c.conn.pausesOnGreeting() {
 		return 0
 	}
@@ -138,9 +138,9 @@ func (h *hush) greet(c *call) time.Duration {
 	return h.pause(c.conn)
 }
 
-func (h *hush) pause(c *conn) time.Duration {
+func (h *Drain) pause(c *conn) time.Duration {
 	if c.hushed.Store(true); c.gets(compat.StayPaused) {
-		return hushThrottle
+		return DrainThrottle
 	}
 	h.mu.Lock()
 	defer h.mu.Unlock()
@@ -148,16 +148,16 @@ func (h *hush) pause(c *conn) time.Duration {
 		h.paused = map[*conn]bool{}
 	}
 	h.paused[c] = true
-	return hushThrottle
+	return DrainThrottle
 }
 
-// Hush is the first step of a stop. It returns once no producer that a refusal would harm has a request here, or the context ends.
+// PauseProducers is the first step of a stop. It returns once no producer that a refusal would harm has a request here, or the context ends.
 // dismiss closes their connections.
-func (s *Server) Hush(ctx context.Context) (dismiss func()) {
+func (s *Server) PauseProducers(ctx context.Context) (dismiss func()) {
 	h := &s.hush
 	h.on.Store(true)
 	s.closeIdleReversers()
-	s.AwaitQuiet(ctx)
+	s.AwaitProducers(ctx)
 	return func() {
 		h.mu.Lock()
 		defer h.mu.Unlock()
@@ -180,11 +180,11 @@ func (s *Server) closeIdleReversers() {
 	s.hush.mu.Lock()
 	s.hush.reversers = keys
 	s.hush.mu.Unlock()
-	settled := func(c *conn) bool { return c.hushed.Load() || c.Gone() || c.CloseIfQuiet(hushGap) }
+	settled := func(c *conn) bool { return c.hushed.Load() || c.Gone() || c.CloseIfQuiet(WireGap) }
 	go func() { // closing a TLS connection writes to it
 		for open = slices.DeleteFunc(open, settled); len(open) > 0; open = slices.DeleteFunc(open, settled) {
 			select {
-			case <-time.After(hushGap):
+			case <-time.After(WireGap):
 			case <-s.ctx.Done():
 				return
 			}
@@ -192,13 +192,13 @@ func (s *Server) closeIdleReversers() {
 	}()
 }
 
-// AwaitQuiet is the wait of [Server.Hush].
-func (s *Server) AwaitQuiet(ctx context.Context) {
+// AwaitProducers is the wait of [Server.PauseProducers].
+func (s *Server) AwaitProducers(ctx context.Context) {
 	h := &s.hush
 	for quiet := !h.seen.Load(); !quiet && ctx.Err() == nil; {
 		quiet = h.unanswered.Load() == 0
 		select {
-		case <-time.After(hushGap):
+		case <-time.After(WireGap):
 		case <-ctx.Done():
 		}
 		quiet = quiet && h.unanswered.Load() == 0

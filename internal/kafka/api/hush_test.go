@@ -23,12 +23,12 @@ func TestANodeThatIsToStopPausesJavaWithoutIdempotenceAndAnswersItFirst(t *testi
 		other.send(req)
 		synctest.Wait()
 		hushed := make(chan func(), 1)
-		go func() { hushed <- s.Hush(t.Context()) }()
-		if time.Sleep(10 * hushGap); len(hushed) > 0 {
+		go func() { hushed <- s.PauseProducers(t.Context()) }()
+		if time.Sleep(10 * WireGap); len(hushed) > 0 {
 			t.Fatal("the node would go on to refuse appends while Java has one in flight")
 		}
 		s.fake.stopHolding()
-		for c, want := range map[*rawClient]time.Duration{java: hushThrottle, other: 0} {
+		for c, want := range map[*rawClient]time.Duration{java: DrainThrottle, other: 0} {
 			resp := receive[*kmsg.ProduceResponse](c, req)
 			if resp.Topics[0].Partitions[0].ErrorCode != 0 || int64(resp.ThrottleMillis) != want.Milliseconds() {
 				t.Errorf("got %+v, want an ack and a pause of %v", resp, want)
@@ -47,14 +47,14 @@ func TestANodeThatIsToStopPausesKafkaPythonAndLeavesItsConnectionOpen(t *testing
 		c.send(req)
 		synctest.Wait()
 		hushed := make(chan func(), 1)
-		go func() { hushed <- s.Hush(t.Context()) }()
-		if time.Sleep(10 * hushGap); len(hushed) > 0 {
+		go func() { hushed <- s.PauseProducers(t.Context()) }()
+		if time.Sleep(10 * WireGap); len(hushed) > 0 {
 			t.Fatal("the node would go on to refuse appends while kafka-python has one in flight")
 		}
 		s.fake.stopHolding()
 		resp := receive[*kmsg.ProduceResponse](c, req)
-		if resp.Topics[0].Partitions[0].ErrorCode != 0 || int64(resp.ThrottleMillis) != hushThrottle.Milliseconds() {
-			t.Errorf("got %+v, want an ack and a pause of %v", resp, hushThrottle)
+		if resp.Topics[0].Partitions[0].ErrorCode != 0 || int64(resp.ThrottleMillis) != DrainThrottle.Milliseconds() {
+			t.Errorf("got %+v, want an ack and a pause of %v", resp, DrainThrottle)
 		}
 		(<-hushed)()
 		synctest.Wait()
@@ -70,8 +70,8 @@ func TestANodeThatIsToStopAnswersLibrdkafkaFirstAndRefusesItsNextBatchesAtOnce(t
 		c.send(req)
 		synctest.Wait()
 		hushed := make(chan func(), 1)
-		go func() { hushed <- s.Hush(t.Context()) }()
-		if time.Sleep(10 * hushGap); len(hushed) > 0 {
+		go func() { hushed <- s.PauseProducers(t.Context()) }()
+		if time.Sleep(10 * WireGap); len(hushed) > 0 {
 			t.Fatal("Metadata would name another node while librdkafka has an append in flight")
 		}
 		c.send(req)
@@ -100,8 +100,8 @@ func TestANodeThatIsToStopAnswersKafkaJSFirstAndTakesNoMoreOfItsRequests(t *test
 		early.send(req)
 		synctest.Wait()
 		hushed := make(chan func(), 1)
-		go func() { hushed <- s.Hush(t.Context()) }()
-		if time.Sleep(10 * hushGap); len(hushed) > 0 {
+		go func() { hushed <- s.PauseProducers(t.Context()) }()
+		if time.Sleep(10 * WireGap); len(hushed) > 0 {
 			t.Fatal("the node would go on to hand its lanes over in the middle of a request")
 		}
 		for _, p := range s.dial().produce(req) {
@@ -126,7 +126,7 @@ func TestANodeThatIsToStopWaitsForNoClientThatHasGone(t *testing.T) {
 		s.fake.stopHolding()
 		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 		defer cancel()
-		if s.Hush(ctx); ctx.Err() != nil {
+		if s.PauseProducers(ctx); ctx.Err() != nil {
 			t.Error("it waits for a reply that will never be sent")
 		}
 	})
@@ -137,7 +137,7 @@ func TestAStoppingNodePausesAProducerThatWasIdleWithItsFirstRefusalAndAtOnce(t *
 	for _, software := range []string{"apache-kafka-java", "kafka-python"} {
 		check := func(t *testing.T, s *testServer) {
 			c, req := s.dialNamed(software), produceRequest(9, "events", eventOf(1), eventOf(1))
-			s.Hush(t.Context())
+			s.PauseProducers(t.Context())
 			s.fake.change(func() {
 				s.fake.stopping, s.fake.holding, s.fake.ownerless = true, true, map[format.Partition]bool{events(1): true}
 			})
@@ -148,8 +148,8 @@ func TestAStoppingNodePausesAProducerThatWasIdleWithItsFirstRefusalAndAtOnce(t *
 					t.Fatal("the reply waits for the store")
 				}
 				resp := receive[*kmsg.ProduceResponse](c, req)
-				if int64(resp.ThrottleMillis) != hushThrottle.Milliseconds() {
-					t.Errorf("got a pause of %d ms, want %v", resp.ThrottleMillis, hushThrottle)
+				if int64(resp.ThrottleMillis) != DrainThrottle.Milliseconds() {
+					t.Errorf("got a pause of %d ms, want %v", resp.ThrottleMillis, DrainThrottle)
 				}
 				for _, p := range resp.Topics[0].Partitions {
 					expectCode(t, "its batch", p.ErrorCode, kerr.NotLeaderForPartition)
@@ -168,7 +168,7 @@ func TestAStoppingNodeThatLingersTakesTheBatchesOfAProducerThatWasIdle(t *testin
 		check := func(t *testing.T, s *testServer) {
 			c, req := s.dialNamed(software), produceRequest(9, "events", eventOf(1), eventOf(1))
 			s.fake.lingers.Store(true)
-			s.Hush(t.Context())
+			s.PauseProducers(t.Context())
 			s.fake.change(func() {
 				s.fake.stopping, s.fake.holding, s.fake.ownerless = true, true, map[format.Partition]bool{events(1): true}
 			})
@@ -185,14 +185,14 @@ func TestAStoppingNodeThatLingersTakesTheBatchesOfAProducerThatWasIdle(t *testin
 			}
 			ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 			defer cancel()
-			if s.AwaitQuiet(ctx); ctx.Err() == nil {
+			if s.AwaitProducers(ctx); ctx.Err() == nil {
 				t.Error("the node would exit with them unanswered")
 			}
 			s.fake.stopHolding()
 			for range 2 {
 				resp := receive[*kmsg.ProduceResponse](c, req)
-				if resp.Topics[0].Partitions[1].ErrorCode != 0 || int64(resp.ThrottleMillis) != hushThrottle.Milliseconds() {
-					t.Errorf("got %+v, want an ack and a pause of %v", resp, hushThrottle)
+				if resp.Topics[0].Partitions[1].ErrorCode != 0 || int64(resp.ThrottleMillis) != DrainThrottle.Milliseconds() {
+					t.Errorf("got %+v, want an ack and a pause of %v", resp, DrainThrottle)
 				}
 			}
 		}
@@ -217,13 +217,13 @@ func TestANodeThatIsToStopClosesAnIdleProducersConnectionAndPausesItsNextOne(t *
 		}
 		c.append(eventOf(1))
 		acked := time.Now()
-		go s.Hush(t.Context())
+		go s.PauseProducers(t.Context())
 		c.expectClosed()
-		if after := time.Since(acked); after < hushGap || after > 2*hushGap {
-			t.Errorf("it is closed %v after its last ack, want %v to read that", after, hushGap)
+		if after := time.Since(acked); after < WireGap || after > 2*WireGap {
+			t.Errorf("it is closed %v after its last ack, want %v to read that", after, WireGap)
 		}
-		if _, pause := s.pauseOnGreeting(java, "till"); pause != hushThrottle {
-			t.Errorf("its next connection is paused for %v, want %v", pause, hushThrottle)
+		if _, pause := s.pauseOnGreeting(java, "till"); pause != DrainThrottle {
+			t.Errorf("its next connection is paused for %v, want %v", pause, DrainThrottle)
 		}
 		for _, other := range [][2]string{{java, "reader"}, {"librdkafka", "till"}, {"kafka-python", "till"}} {
 			if _, pause := s.pauseOnGreeting(other[0], other[1]); pause != 0 {
@@ -240,7 +240,7 @@ func TestANodeThatIsToStopLeavesOpenTheConnectionOfKafkaPythonThatSeemsIdle(t *t
 		c := s.dialNamed("kafka-python")
 		c.append(eventOf(1))
 		time.Sleep(time.Second)
-		s.Hush(t.Context())()
+		s.PauseProducers(t.Context())()
 		time.Sleep(time.Second)
 		c.append(eventOf(1))
 	})
@@ -257,7 +257,7 @@ func TestAStoppingNodeFailsNoWriteOfAProducerThatSeemedIdleAndStoresNone(t *test
 		c.append(eventOf(1))
 		time.Sleep(time.Second)
 		s.fake.change(func() { s.fake.holding = true })
-		s.Hush(t.Context())
+		s.PauseProducers(t.Context())
 		if _, err := c.Write(c.frame(produceRequest(13, "events", eventOf(1)))); err != nil {
 			t.Errorf("its write fails: %v", err)
 		}
@@ -283,7 +283,7 @@ func TestANodeThatIsToStopClosesNoIdleConnectionOfAClientThatReversesNothing(t *
 		unacked.send(req)
 		unacked.received++
 		time.Sleep(time.Second)
-		s.Hush(t.Context())()
+		s.PauseProducers(t.Context())()
 		time.Sleep(time.Second)
 		for _, c := range []*rawClient{idempotent, fenced, unacked, librdkafka} {
 			ask[*kmsg.ApiVersionsResponse](c, &kmsg.ApiVersionsRequest{})

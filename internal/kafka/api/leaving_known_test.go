@@ -146,7 +146,7 @@ func TestABatchThatComesAsAFencedConnectionEndsIsAnswered(t *testing.T) {
 func TestAStoppingNodeRefusesNoTwoBatchesOfAJavaProducerThatWasIdle(t *testing.T) {
 	inVirtualTime(t, Config{}, func(t *testing.T, s *testServer) {
 		c, req := s.dialNamed("apache-kafka-java"), produceRequest(13, "events", eventOf(1))
-		s.Hush(t.Context())
+		s.PauseProducers(t.Context())
 		s.fake.change(func() { s.fake.stopping, s.fake.appendWith = true, refuseAtOnce })
 		c.write(slices.Concat(c.frame(req), c.frame(req)))
 		if first, second := c.produced(req)[0].ErrorCode, c.produced(req)[0].ErrorCode; first != 0 && second != 0 {
@@ -161,7 +161,7 @@ func TestAStoppingNodeAnswersTheBatchesThatCrossItsClose(t *testing.T) {
 		c, req := s.dialNamed("apache-kafka-java"), produceRequest(13, "events", eventOf(1))
 		c.append(eventOf(1))
 		time.Sleep(time.Second)
-		s.Hush(t.Context())
+		s.PauseProducers(t.Context())
 		if _, err := c.Write(slices.Concat(c.frame(req), c.frame(req))); err == io.ErrClosedPipe {
 			known.Shows(t, "late-batch", "they get no answer, and Java puts each at the head of its queue")
 			return
@@ -194,7 +194,7 @@ func TestANodeThatLingersAnswersAllThatItHasPassedOn(t *testing.T) {
 	inVirtualTime(t, Config{}, func(t *testing.T, s *testServer) {
 		c := s.dialNamed("apache-kafka-java")
 		s.fake.lingers.Store(true)
-		s.Hush(t.Context())
+		s.PauseProducers(t.Context())
 		s.fake.change(func() { s.fake.stopping, s.fake.holding = true, true })
 		defer s.fake.stopHolding()
 		c.send(produceRequest(9, "events", eventOf(1)))

@@ -34,7 +34,7 @@ func (l *lookups) answerAll(ctx context.Context) {
 	l.finder.server.backend.Lookup(ctx, l.asked)
 	for i, lookup := range l.asked {
 		if lookup.Err != nil {
-			l.answers[i](noAnswer, partitionCode(lookup.Err))
+			l.answers[i](noAnswer, PartitionCode(lookup.Err))
 		} else {
 			l.answers[i](lookup, 0)
 		}

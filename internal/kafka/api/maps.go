@@ -36,7 +36,7 @@ type clientMap struct {
 	routes Routes
 	client Client
 	picks  Map // nil if it is sent to the owners
-	// atOneLeader is for [reader.strays].
+	// atOneLeader is for [routedConsumer.strays].
 	atOneLeader bool
 }
 

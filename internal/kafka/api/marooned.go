@@ -25,7 +25,7 @@ const (
 )
 
 // keepCompany forgets no broker while the store is silent.
-func (r *roll) keepCompany(last *roll, nodes Nodes) {
+func (r *nodeSnapshot) keepCompany(last *nodeSnapshot, nodes Nodes) {
 	if r.company = r.recent; !nodes.StoreSilent {
 		return
 	}
@@ -40,7 +40,7 @@ func (r *roll) keepCompany(last *roll, nodes Nodes) {
 	r.elsewhere = lost
 }
 
-func (r *roll) patienceWith(lost wire.Broker) time.Duration {
+func (r *nodeSnapshot) patienceWith(lost wire.Broker) time.Duration {
 	if a := r.absenceOf(lost.ID); a != nil && a.since >= r.silentSince-idleLag-oneCutSpread && a.since <= r.silentSince+oneCutSpread {
 		return oneCutPatience
 	}
@@ -49,7 +49,7 @@ func (r *roll) patienceWith(lost wire.Broker) time.Duration {
 
 // sendOff returns the brokers that a reply to Metadata is to list if the node is marooned, and then ends the connection behind it.
 func (c *conn) sendOff() []wire.Broker {
-	r := c.server.roll.Load()
+	r := c.server.snapshot.Load()
 	if len(r.elsewhere) == 0 || !c.server.backend.InDoubt() {
 		return nil
 	}

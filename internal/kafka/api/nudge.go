@@ -10,7 +10,7 @@ import (
 )
 
 // Any node serves any partition, and a client asks for Metadata only when a request fails. So each connection is asked one
-// question, by [bearing.check]: does this client's map lead only to living nodes, and here? If it does not, the client is
+// question, by [routeState.check]: does this client's map lead only to living nodes, and here? If it does not, the client is
 // nudged. As a rule that means that one partition of one request is refused, with the code that makes it look again.
 //
 // A frozen node closes no connection, so its clients would wait out their timeouts, and might ask it for Metadata too.
@@ -53,8 +53,8 @@ const (
 	leadsElsewhere
 )
 
-// A traveller is what the question needs to know of a producer or a reader.
-type traveller interface {
+// A routedClient is what the question needs to know of a producer or a reader.
+type routedClient interface {
 	// minds says how long after it began the client should hear of an absence, if at all.
 	minds(a *absence) (delay time.Duration, ok bool)
 	// needs reports whether the client may have a use for an absent node.
@@ -67,11 +67,11 @@ type traveller interface {
 	takesAliases() bool
 }
 
-// A bearing is what a connection remembers of where its producer, or its reader, should be.
-type bearing struct {
-	// settled is the roll by which every absence that was due had been dealt with, and told that of the last nudge for one.
+// A routeState is what a connection remembers of where its producer, or its reader, should be.
+type routeState struct {
+	// settled is the snapshot by which every absence that was due had been dealt with, and told that of the last nudge for one.
 	settled, told instant
-	// unaliased is for [reader.outlivedAliases].
+	// unaliased is for [routedConsumer.outlivedAliases].
 	unaliased instant
 
 	lookedAt, lookAt, nudgedAt instant
@@ -88,12 +88,14 @@ type strayNote struct {
 
 func (n strayNote) due(now instant) bool { return n.from <= now && now < n.until }
 
-// newBearing takes a client that has just come to know of the absences so far.
-func newBearing(r *roll) bearing { return bearing{settled: r.at, told: r.at, unaliased: r.at} }
+// newRouteState takes a client that has just come to know of the absences so far.
+func newRouteState(r *nodeSnapshot) routeState {
+	return routeState{settled: r.at, told: r.at, unaliased: r.at}
+}
 
 // check is asked about each partition of a request. It finds a fault when the client is to be nudged for it, and then not again.
-func (b *bearing) check(t traveller, s *Server, p format.Partition, now instant) fault {
-	r := s.roll.Load()
+func (b *routeState) check(t routedClient, s *Server, p format.Partition, now instant) fault {
+	r := s.snapshot.Load()
 	found := b.absent(t, r, p)
 	if found == noFault && b.strayed(t, s.backend, p, now) {
 		// It would ask any node for Metadata, so it first hears of those that are silent.
@@ -110,7 +112,7 @@ func (b *bearing) check(t traveller, s *Server, p format.Partition, now instant)
 }
 
 // absent looks at the absences that have fallen due since it last settled them.
-func (b *bearing) absent(t traveller, r *roll, p format.Partition) (found fault) {
+func (b *routeState) absent(t routedClient, r *nodeSnapshot, p format.Partition) (found fault) {
 	waits := false
 	for i := len(r.absences) - 1; i >= 0 && r.absences[i].since+rebootstrapDelay > b.settled; i-- {
 		a := &r.absences[i]
@@ -131,7 +133,7 @@ func (b *bearing) absent(t traveller, r *roll, p format.Partition) (found fault)
 	return found
 }
 
-func (b *bearing) strayed(t traveller, routes Routes, p format.Partition, now instant) bool {
+func (b *routeState) strayed(t routedClient, routes Routes, p format.Partition, now instant) bool {
 	if now >= b.lookAt {
 		b.lookedAt, b.lookAt = now, now+strayLookInterval
 	}

@@ -35,7 +35,7 @@ func TestASilentNodeCostsAKnownConsumerOnePartitionOfOneFetch(t *testing.T) {
 }
 
 func TestAFetchThatIsWaitingIsNudgedAsSoonAsThatIsDue(t *testing.T) {
-	const raiseTime = 2 * rollInterval
+	const raiseTime = 2 * ObserveInterval
 	for name, test := range map[string]struct {
 		shunned []int32
 		want    time.Duration
@@ -43,14 +43,14 @@ func TestAFetchThatIsWaitingIsNudgedAsSoonAsThatIsDue(t *testing.T) {
 		inVirtualTime(t, Config{}, func(t *testing.T, s *testServer) {
 			s.fake.change(func() { s.fake.idle = []wire.Broker{otherBroker} })
 			c, req := s.dialAs("kgo", "v1.22.4"), longPoll(0, 0)
-			time.Sleep(time.Second + rollInterval/2)
+			time.Sleep(time.Second + ObserveInterval/2)
 			c.send(req)
 			time.Sleep(time.Second)
 			s.fake.change(func() { s.fake.idle, s.fake.silent, s.fake.shunned = nil, []int32{otherBroker.ID}, test.shunned })
 			began := time.Now()
 			time.AfterFunc(raiseTime, func() { s.fake.change(func() { s.fake.raises++ }) })
 			expectCode(t, name, c.fetched(req)[0].ErrorCode, kerr.NotLeaderForPartition)
-			if took := time.Since(began); took < test.want || took > test.want+rollInterval {
+			if took := time.Since(began); took < test.want || took > test.want+ObserveInterval {
 				t.Errorf("%s: the nudge came after %v, want %v", name, took, test.want)
 			}
 		})
@@ -81,7 +81,7 @@ func TestEachAbsenceCallsForOneNudge(t *testing.T) {
 		silences, departures []spell
 		want                 []time.Duration
 	}{
-		"a short pause": {silences: []spell{{2, 0, silenceDelay - rollInterval}}},
+		"a short pause": {silences: []spell{{2, 0, silenceDelay - ObserveInterval}}},
 		"a long pause":  {silences: []spell{{2, 0, time.Hour}}, want: []time.Duration{silenceDelay}},
 		"two nodes":     {silences: []spell{{2, 0, time.Hour}, {3, second, time.Hour}}, want: []time.Duration{silenceDelay, second + silenceDelay}},
 		"a node that flaps": {
@@ -97,8 +97,8 @@ func TestEachAbsenceCallsForOneNudge(t *testing.T) {
 		inVirtualTime(t, Config{}, func(t *testing.T, s *testServer) {
 			c := s.dialAs("kgo", "v1.22.4")
 			var got []time.Duration
-			time.Sleep(rollInterval / 2) // each step is between two rolls
-			for now := -second; now < time.Minute; now += rollInterval {
+			time.Sleep(ObserveInterval / 2) // each step is between two rolls
+			for now := -second; now < time.Minute; now += ObserveInterval {
 				s.fake.change(func() {
 					s.fake.idle, s.fake.silent = nil, nil
 					for _, id := range []int32{2, 3} {
@@ -113,7 +113,7 @@ func TestEachAbsenceCallsForOneNudge(t *testing.T) {
 						s.fake.raises++
 					}
 				})
-				time.Sleep(rollInterval)
+				time.Sleep(ObserveInterval)
 				if c.fetch(fetchRequestAt(12, 0))[0].ErrorCode != 0 {
 					got = append(got, now)
 				}
@@ -121,8 +121,8 @@ func TestEachAbsenceCallsForOneNudge(t *testing.T) {
 			if !slices.Equal(got, test.want) {
 				t.Errorf("%s: nudges at %v, want %v", name, got, test.want)
 			}
-			if time.Sleep(absenceMemory); len(s.roll.Load().absences) > 0 {
-				t.Errorf("%s: %+v are remembered", name, s.roll.Load().absences)
+			if time.Sleep(absenceMemory); len(s.snapshot.Load().absences) > 0 {
+				t.Errorf("%s: %+v are remembered", name, s.snapshot.Load().absences)
 			}
 		})
 	}

@@ -13,7 +13,7 @@ import (
 // those that have not answered: events that now belong to another are dropped, and the send succeeds. When one batch of a request
 // is refused, it sends all of them again. So it is told of one leader for everything, and that takes all of a request or none.
 
-var errNotWhole = refusal{codeRetry, "this node cannot take all of the request's partitions"}
+var errNotWhole = Refuse(CodeRetry, "this node cannot take all of the request's partitions")
 
 // needsOneLeader is true of KafkaJS's consumers too, since nothing tells them from its producers before they have Metadata.
 func (c *call) needsOneLeader() bool { return c.looksLikeKafkaJS() }

@@ -79,7 +79,7 @@ func TestANodeThatIsAboutToStopRefusesNoWholeRequestForNothing(t *testing.T) {
 		"Sarama for Kafka 2.1":      {false, 1, made(0, -1, -1), true},
 	} {
 		check := func(t *testing.T, s *testServer) {
-			s.Hush(t.Context())
+			s.PauseProducers(t.Context())
 			s.fake.change(func() { s.fake.holding = true })
 			defer s.fake.stopHolding()
 			c, req, id := s.dial(), produceRequest(7, "events", test.batch, test.batch), int32(0)
@@ -88,7 +88,7 @@ func TestANodeThatIsAboutToStopRefusesNoWholeRequestForNothing(t *testing.T) {
 				id = 100
 			}
 			c.write(kmsg.NewRequestFormatter(kmsg.FormatterClientID("till")).AppendRequest(nil, req, id))
-			if time.Sleep(hushGap); (s.fake.heldAppends() == 2) != test.stored {
+			if time.Sleep(WireGap); (s.fake.heldAppends() == 2) != test.stored {
 				t.Errorf("%d of its two batches are taken", s.fake.heldAppends())
 			}
 		}

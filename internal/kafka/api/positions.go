@@ -14,12 +14,12 @@ import (
 // drops out of Metadata. So it is given positions with no epoch, which it does not ask about. It
 // loses nothing, because a log here is never cut. See journal/librdkafka-deadlock.md.
 
-const noLeaderEpoch = -1
+const NoLeaderEpoch = -1
 
 // positionEpoch is what the caller is told of the leader epoch at an offset.
 func positionEpoch(ctx context.Context, leaderEpoch int32) int32 {
 	if connOf(ctx).gets(compat.NoPositionEpochs) {
-		return noLeaderEpoch
+		return NoLeaderEpoch
 	}
 	return leaderEpoch
 }

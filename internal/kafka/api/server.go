@@ -86,13 +86,13 @@ type Server struct {
 	firstUses      firstUses
 	named          namedProducers
 	sleepers       sleepers
-	hush           hush
+	hush           Drain
 	farewell       farewell
 	refusedGroups  refusedGroups
 	askers         askers
 	largeCharges   *semaphore.Weighted
-	// roll is never nil. firstListed are the brokers in the first reply to Metadata.
-	roll        atomic.Pointer[roll]
+	// snapshot is never nil. firstListed are the brokers in the first reply to Metadata.
+	snapshot    atomic.Pointer[nodeSnapshot]
 	firstListed atomic.Pointer[[]wire.Broker]
 
 	ctx        context.Context // ends with Shutdown
@@ -125,8 +125,8 @@ func NewServer(backend Backend, config Config) *Server {
 		Logger: config.Logger, Metrics: config.Metrics,
 	})
 	s.ctx, s.largeCharges = s.transport.Context(), semaphore.NewWeighted(int64(s.largeChargesBytes()))
-	s.roll.Store(&roll{news: make(chan struct{})})
-	s.background.Go(s.keepRoll)
+	s.snapshot.Store(&nodeSnapshot{news: make(chan struct{})})
+	s.background.Go(s.trackNodes)
 	return s
 }
 

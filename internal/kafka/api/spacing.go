@@ -32,8 +32,8 @@ type spacing struct {
 	gathers      bool // has sent several partitions in one request
 }
 
-// An ack is a produce that has just been committed.
-type ack struct {
+// An committedAck is a produce that has just been committed.
+type committedAck struct {
 	arrived, committed instant
 	// inFlight counts the connection's requests, with this one.
 	inFlight              int
@@ -43,7 +43,7 @@ type ack struct {
 }
 
 // sendTime returns when to send an ack.
-func (s *spacing) sendTime(a ack) instant {
+func (s *spacing) sendTime(a committedAck) instant {
 	s.learn(a)
 	at := a.committed
 	if s.gathers && s.fullRun < fullRunLength && s.window >= minWindow && s.window <= maxWindow && a.inFlight >= s.window-1 {
@@ -54,7 +54,7 @@ func (s *spacing) sendTime(a ack) instant {
 	return at
 }
 
-func (s *spacing) learn(a ack) {
+func (s *spacing) learn(a committedAck) {
 	if took := a.committed - a.arrived; s.roundTrip == 0 {
 		s.roundTrip = took
 	} else {

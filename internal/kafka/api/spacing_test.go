@@ -6,7 +6,7 @@ import (
 )
 
 // holds returns how long each of four acks is held, when one commit keeps answering them all.
-func holds(template ack) (held [4]time.Duration) {
+func holds(template committedAck) (held [4]time.Duration) {
 	const roundTrip = 100 * time.Millisecond
 	var s spacing
 	for round := range time.Duration(3) {
@@ -20,14 +20,14 @@ func holds(template ack) (held [4]time.Duration) {
 }
 
 func TestAcksToAFullWindowAreSpacedButNeverHeldLong(t *testing.T) {
-	got := holds(ack{inFlight: 4, batches: 3, largestBatch: 1000})
+	got := holds(committedAck{inFlight: 4, batches: 3, largestBatch: 1000})
 	if want := [4]time.Duration{0, 30 * time.Millisecond, 30 * time.Millisecond, 30 * time.Millisecond}; got != want {
 		t.Fatalf("held for %v, want %v", got, want)
 	}
 }
 
 func TestAcksAreNotHeldWhereThatWouldCostThroughput(t *testing.T) {
-	for client, a := range map[string]ack{
+	for client, a := range map[string]committedAck{
 		"with room in its window": {inFlight: 2, batches: 3, largestBatch: 1000},
 		"with a large window":     {inFlight: 20, batches: 3, largestBatch: 1000},
 		"one partition at a time": {inFlight: 5, batches: 1, largestBatch: 1000},

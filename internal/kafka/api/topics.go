@@ -72,7 +72,7 @@ func (f *topicFinder) refresh() error {
 	return f.refreshErr
 }
 
-// topic returns a topic or else an error code, which is codeRetry if the store did not answer.
+// topic returns a topic or else an error code, which is CodeRetry if the store did not answer.
 func (f *topicFinder) topic(ref wire.TopicRef) (*catalog.Topic, int16) { return f.topicWith(ref, 0) }
 
 // partition is like topic.
@@ -100,7 +100,7 @@ func (f *topicFinder) topicWith(ref wire.TopicRef, index int32) (*catalog.Topic,
 		f.lastRef, f.last = ref, topic
 		return topic, 0
 	case f.refreshErr != nil:
-		return nil, codeRetry
+		return nil, CodeRetry
 	case topic == nil && ref.ByID:
 		return nil, kerr.UnknownTopicID.Code
 	}

@@ -73,5 +73,5 @@ func (c *conn) transactionCode(err error, knowsFenced bool) int16 {
 	case errors.Is(err, kerr.ProducerFenced) && !knowsFenced:
 		return kerr.InvalidProducerEpoch.Code
 	}
-	return groupCode(c.staying(err))
+	return GroupCode(c.staying(err))
 }

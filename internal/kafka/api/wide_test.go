@@ -17,7 +17,7 @@ func TestOnlyAWindowThatStaysFullAndCannotCarryMoreIsAHindrance(t *testing.T) {
 		took                time.Duration
 		partitions, batches int
 		batchBytes          int
-		want                hindrance
+		want                Hindrance
 	}{
 		"librdkafka on many partitions": {5, 130 * ms, 100, 1, 100, partitionsInTurn},
 		"librdkafka on a few":           {5, 130 * ms, 8, 1, 100, unhindered},
@@ -33,7 +33,7 @@ func TestOnlyAWindowThatStaysFullAndCannotCarryMoreIsAHindrance(t *testing.T) {
 		got, now := unhindered, time.Minute
 		for i := range 200 {
 			now += c.took / time.Duration(c.inFlight)
-			a := ack{now - c.took, now, c.inFlight, c.batches, c.batchBytes, uint32(i % c.partitions)}
+			a := committedAck{now - c.took, now, c.inFlight, c.batches, c.batchBytes, uint32(i % c.partitions)}
 			if seen.learn(a); s.add(a, now) {
 				got, s = s.hindrance(&seen, now), span{}
 			}

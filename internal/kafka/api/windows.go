@@ -37,17 +37,17 @@ type span struct {
 	partitions uint64
 }
 
-// A hindrance is why a full window holds its client back.
-type hindrance uint8
+// A Hindrance is why a full window holds its client back.
+type Hindrance uint8
 
 const (
-	unhindered hindrance = iota
+	unhindered Hindrance = iota
 	smallBatches
 	partitionsInTurn
 )
 
 // add reports whether the span is over.
-func (s *span) add(a ack, sent instant) (over bool) {
+func (s *span) add(a committedAck, sent instant) (over bool) {
 	if s.acks == 0 || sent-a.arrived > maxTimelyAck {
 		*s = span{began: sent, acks: 1}
 		return false
@@ -56,7 +56,7 @@ func (s *span) add(a ack, sent instant) (over bool) {
 	return s.acks >= spanAcks && sent-s.began >= minSpan
 }
 
-func (s *span) hindrance(seen *spacing, now instant) hindrance {
+func (s *span) hindrance(seen *spacing, now instant) Hindrance {
 	switch {
 	case seen.window > maxWindow || 10*s.inFlight < fullTenths*(now-s.began):
 		return unhindered
@@ -76,7 +76,7 @@ type windowWatch struct {
 }
 
 // watchWindow is told of each ack, after the connection's spacing.
-func (c *conn) watchWindow(clientID string, a ack, sent instant) {
+func (c *conn) watchWindow(clientID string, a committedAck, sent instant) {
 	w := &c.window
 	if !w.span.add(a, sent) {
 		return

@@ -23,7 +23,7 @@ const (
 	appends
 )
 
-var errOldAppend = refusal{codeRetry, pause.ErrOld.Error()}
+var errOldAppend = Refuse(CodeRetry, pause.ErrOld.Error())
 
 // grantPermit reports false if it has hung up instead, and answered the call.
 func (c *call) grantPermit() bool {

@@ -86,8 +86,8 @@ func (l *Lane) DeleteRecords(ctx context.Context, deletions []*lane.Deletion) {
 	lane.DeleteRecords(ctx, (*host)(l), deletions)
 }
 
-// CallRolls is [lane.Log.CallRoll] for each, after one confirmation for all.
-func (l *Lane) CallRolls(ctx context.Context, rolls []*lane.Roll) {
+// DescribeProducers is [lane.Log.CallRoll] for each, after one confirmation for all.
+func (l *Lane) DescribeProducers(ctx context.Context, rolls []*lane.Roll) {
 	err := l.await(ctx, (*lane.Owner).Confirm)
 	for _, r := range rolls {
 		if r.Err = err; err == nil {
