@@ -65,7 +65,7 @@ func (n *Node) local() cluster.Local {
 		RetireAfter:   n.config.RetireAfter,
 		Serving:       n.now()-time.Duration(n.askedAt.Load()) < servingWindow,
 		Clients:       n.visits.Take(),
-		WideClients:   n.wide.Keys(),
+		WideClients:   n.wide.Keys(time.Now()),
 		ShardSizes:    n.shards.Sizes(),
 		RoomBytes:     n.config.memory().groups,
 		Reading:       n.readingFor(),

@@ -20,7 +20,6 @@ import (
 	"driftlog/internal/batch"
 	"driftlog/internal/catalog"
 	"driftlog/internal/format"
-	"driftlog/internal/kafka/compat"
 	"driftlog/internal/kafka/transport"
 	"driftlog/internal/kafka/wire"
 	"driftlog/internal/log/lane"
@@ -57,67 +56,34 @@ func produceCost(frameBytes int) int {
 // A produce is a Produce request. It lives until the lanes have returned all its batches, which
 // may be long after its call was answered with a timeout.
 type produce struct {
-	promise  transport.Promise
-	conn     *conn
-	call     *call          // for EncodeReply alone, once the lanes have the batches
-	writer   routedProducer // for nudge
-	version  int16
-	clientID string
-
 	wire.ProduceRequest
-	patience   time.Duration
-	partitions []producePartition
-	appends    []lane.Append
-	undecided  atomic.Int32 // how many of them
-	room       int32        // for entries, if that has been awaited
-	began      instant      // if it is timed
-	// inflatingSince is when the first of its compressed batches was examined.
-	inflatingSince instant
-	// ordinal is its place among its connection's Produce requests: see [transport.Conn.BulkBegun].
-	ordinal uint32
-	// stamps says that some of them have LogAppendTime, and outOfMemory that no more can be recompressed.
-	stamps, outOfMemory bool
-	// piped says that it counts in its connection's [pipeline], and awaited in the server's [Drain].
-	piped, awaited bool
-	// pauses says that its client is to be asked to pause by a [Drain].
-	pauses bool
-	// endsApart says that its connection may end only [endGap] after its reply.
-	endsApart bool
-	// abandoned says that its client had hung up when it was read, and followed that another request had come. Only a piped one is looked at.
-	abandoned, followed bool
-	// brokers, and the partitions' hints, are set by nudge and redirect. An overdue reply may not read them.
-	brokers hintedBrokers
 	// transactionalID is empty if there is none.
 	transactionalID string
+	partitions      []producePartition
+
+	promise transport.Promise
+	conn    *conn
+	call    *call // for EncodeReply alone, once the lanes have the batches
+	// client decides what this kind of client is told, and route whether it is sent to another broker.
+	client Produce
+	route  ProduceRoute
+
+	appends   []lane.Append
+	undecided atomic.Int32 // how many of them
+	room      int32        // for entries, if that has been awaited
+	began     instant      // if it is timed
+	// inflatingSince is when the first of its compressed batches was examined.
+	inflatingSince instant
+	// stamps says that some of them have LogAppendTime, and outOfMemory that no more can be recompressed.
+	stamps, outOfMemory bool
 }
 
+// A producePartition is one batch of a request. It is the [lane.Waiter] of its append.
 type producePartition struct {
+	Attempt
 	produce *produce
-	index   int32
-	records []byte
-	// leftOut is nil unless the batch was not kept: see 00_produce_abridge.go.
-	leftOut *wire.LeftOutBatch
-
-	refused error        // before it reached a lane, or unless the lane knows it for a retry
-	append  *lane.Append // its outcome may be read once decided is set
-	decided atomic.Bool
-	hint    wire.LeaderHint
-	// piped says that it is in its connection's [pipeline], and inRun that its [runs] have let it in. Then it has a name.
-	piped, inRun bool
-	name         format.Partition
-	// gapSince is for [gaps.refused].
-	gapSince instant
 	// originalTime is a retry's append time: see 00_produce_rewrite.go.
 	originalTime int64
-	// answer is nil unless the connection keeps its [answers]. behindFailure and doubted are what those have said.
-	answer                 *answer
-	behindFailure, doubted bool
-	// deleted is for [produce.noteDeletedTopics].
-	deleted bool
-	// withheld says that the reply does not mention it.
-	withheld bool
-	// lone says that its ack is [codeLoneAck].
-	lone bool
 }
 
 var producePool = sync.Pool{New: func() any { return new(produce) }}
@@ -149,7 +115,7 @@ func (s *Server) startProduce(c *call, body []byte) error {
 	}
 	for _, b := range c.leftOut {
 		if b.Place < len(p.partitions) {
-			p.partitions[b.Place].leftOut = &b
+			p.partitions[b.Place].LeftOut = &b
 		} else {
 			p.Surplus.Plain = p.Surplus.Plain || !b.Idempotent
 		}
@@ -168,10 +134,9 @@ func (p *produce) decode(c *call, body []byte) error {
 	err := p.Decode(body, c.version, max(maxProduceEntries, int(p.room)),
 		func(partitions int) { p.partitions = slices.Grow(p.partitions, partitions) },
 		func(index int32, records []byte) {
-			p.partitions = append(p.partitions, producePartition{produce: p, index: index, records: records})
+			p.partitions = append(p.partitions, producePartition{produce: p, Attempt: Attempt{Index: index, Records: records}})
 		})
 	p.transactionalID = string(p.TransactionalID[:min(len(p.TransactionalID), part.MaxIDBytes+1)]) // which is enough to refuse it
-	p.patience = patienceOf(p.Acks, p.TimeoutMillis)
 	if p.Surplus != nil {
 		return p.checkSurplus()
 	}
@@ -184,17 +149,10 @@ func (c *conn) Patience(beginning []byte) time.Duration {
 	return patienceOf(r.Acks, r.TimeoutMillis)
 }
 
-// Fragile is too. It spares the producers that are spared a nudge: they may run out of retries, or send again in another order.
-// A client that gives no name, though its version allows that, is none of the stock ones, and is taken to retry.
+// Fragile reports whether closing the connection could lose or reorder the batches of a request that begins so.
 func (c *conn) Fragile(beginning []byte) bool {
 	r, d, version := c.termsOf(beginning)
-	if r.Acks == 0 {
-		return true
-	} else if !c.origin.traits.Named {
-		return !d.Flexible
-	}
-	header := d.FirstBatchHeader(version)
-	return header == nil || !header.Idempotent() || !c.gets(compat.NudgeProducer)
+	return r.Acks == 0 || c.client.Fragile(d.Flexible, d.FirstBatchHeader(version))
 }
 
 // termsOf decodes as far as the topics.
@@ -220,23 +178,36 @@ func patienceOf(acks int16, timeoutMillis int32) time.Duration {
 func (p *produce) entries() int { return len(p.Topics) + len(p.partitions) }
 
 // eachTopic yields the request's topics, each with its partitions.
-func (p *produce) eachTopic(yield func(wire.TopicRef, []producePartition) bool) {
+func (p *produce) eachTopic(yield func(*wire.TopicRef, []producePartition) bool) {
 	rest := p.partitions
-	for _, topic := range p.Topics {
-		if !yield(topic.Ref, rest[:topic.Partitions]) {
+	for i := range p.Topics {
+		topic := &p.Topics[i]
+		if !yield(&topic.Ref, rest[:topic.Partitions]) {
 			return
 		}
 		rest = rest[topic.Partitions:]
 	}
 }
 
+// These four make a produce its client's [Batches].
+
+func (p *produce) Len() int          { return len(p.partitions) }
+func (p *produce) At(i int) *Attempt { return &p.partitions[i].Attempt }
+func (p *produce) HoldReply()        { p.undecided.Add(1) }
+
+func (p *produce) ReleaseReply() {
+	if p.undecided.Add(-1) == 0 {
+		go p.conclude() // the caller may have the connection's lock
+	}
+}
+
 // mayWait reports whether the request needs the catalog refreshed, or a turn to decompress or compress.
 func (p *produce) mayWait(s *Server) bool {
 	for ref, partitions := range p.eachTopic {
-		topic := s.cachedTopic(ref)
+		topic := s.cachedTopic(*ref)
 		for i := range partitions {
-			b := batch.First(partitions[i].records)
-			if !hasPartition(topic, partitions[i].index) || b != nil && (b.Codec() != batch.Uncompressed || recompresses(topic, b)) {
+			b := batch.First(partitions[i].Records)
+			if !hasPartition(topic, partitions[i].Index) || b != nil && (b.Codec() != batch.Uncompressed || recompresses(topic, b)) {
 				return true
 			}
 		}
@@ -244,154 +215,161 @@ func (p *produce) mayWait(s *Server) bool {
 	return false
 }
 
-// submit gives the lanes every batch that is fit for them.
+// submit appends every batch that is fit for the log. The reply is encoded once the last of them is Done.
 func (p *produce) submit(c *call, finder *topicFinder) {
-	if !c.conn.produced.Load() {
-		c.recallGreeter()
-		c.suspectFranzGo(p)
-		if c.conn.produced.Store(true); c.conn.widens() {
-			c.conn.noteWidth(clientOf(c.conn.Host(), c.clientID))
-		}
-	}
-	p.conn, p.call, p.version, p.clientID = c.conn, c, c.version, c.clientID
-	p.appends = slices.Grow(p.appends, len(p.partitions))
+	p.begin(c)
 	forbidden := p.forbidden()
-	for ref, partitions := range p.eachTopic {
-		for i := range partitions {
-			partition := &partitions[i]
-			partition.doubted = p.doubtsFirst() && p.conn.answers.doubts(ref, partition)
-			if forbidden != nil {
-				partition.refused = forbidden
-			} else if topic, code := finder.topicWith(ref, partition.index); topic == nil {
-				if partition.refused = topicError(code); code == CodeRetry {
-					p.pipeUnnamed(partition)
-				} else if p.abortFreesSequences() && code != codeTopicDenied {
-					partition.refused = errTopicGone // another connection may have put the batch in doubt
-				}
-			} else if partition.refused = p.accept(partition, topic); partition.append == nil && partition.refused != errBehindRefusal {
-				c.conn.gaps.forget(format.Partition{Topic: topic.ID, Index: partition.index})
-			}
+	for i := range p.partitions {
+		partition := &p.partitions[i]
+		if forbidden != nil {
+			partition.Refused = forbidden
+		} else if topic, code := finder.topicWith(*partition.Topic, partition.Index); topic == nil {
+			partition.Refused = p.client.TopicMissing(&partition.Attempt, topicError(code))
+		} else if partition.Refused = p.accept(partition, topic); partition.Append == nil {
+			p.noteRefusal(&partition.Attempt)
 		}
 	}
 	p.refuseSurplus()
-	p.keepWhole()
-	p.noteLastReplies()
-	p.noteForHush()
-	p.sendOff()
+	if err := p.conn.route.RouteAppends(&p.route, p.appends); err != nil {
+		p.refuseAll(err)
+	}
+
 	c.RaiseCharge(c.Charged() + (p.entries()-foreseenEntries)*produceEntryBytes)
 	p.undecided.Store(int32(len(p.appends)) + 1) // the one keeps p ours until Append returns
-	if p.conn.gets(compat.NoImpliedAcks) || p.conn.gets(compat.DoubtFirst) || p.abortFreesSequences() {
-		p.conn.answers.expect(p)
-	}
+	p.client.Expect()
 	p.began = p.conn.server.beginAppend()
 	c.Promise(&p.promise, p)
 	if len(p.appends) > 0 {
 		p.conn.server.backend.Append(p.appends)
 	}
-	p.lookBehind()
+	p.client.LookBehind()
 	p.countDown()
 }
 
-func (p *produce) accept(partition *producePartition, topic *catalog.Topic) error {
-	name := format.Partition{Topic: topic.ID, Index: partition.index}
-	switch {
-	case p.Acks < -1 || p.Acks > 1:
-		return errBadAcks
-	case partition.leftOut != nil:
-		err := p.conn.refuseLeftOut(topic, partition.leftOut.Bytes)
-		if err == errNoRoom && !partition.leftOut.Idempotent {
-			p.pipe(partition, name).Add(name)
+func (p *produce) begin(c *call) {
+	p.conn, p.call, p.appends = c.conn, c, slices.Grow(p.appends, len(p.partitions))
+	for topic, partitions := range p.eachTopic {
+		for i := range partitions {
+			partitions[i].Topic = topic
 		}
+	}
+	p.client = Produce{Request: c.request(), Acks: p.Acks, Transactional: p.transactionalID != "", Batches: p}
+	p.route = ProduceRoute{Produce: &p.client, Pause: c.conn.pause}
+	p.client.Begin()
+}
+
+// accept adds a batch to the request's appends, or says why not. It does both for an idempotent batch that the topic's
+// settings forbid, since earlier settings may have let it in, and then its retry must get its offset.
+func (p *produce) accept(partition *producePartition, topic *catalog.Topic) error {
+	try := &partition.Attempt
+	try.Partition = format.Partition{Topic: topic.ID, Index: try.Index}
+	if err := p.mayExamine(try, topic); err != nil {
 		return err
 	}
-	if b := batch.First(partition.records); b != nil && b.Codec() != batch.Uncompressed && !p.mayInflate() {
-		if !b.Idempotent() {
-			p.pipe(partition, name).Add(name)
-		}
-		return errOutstayed
-	}
-	valid, digest, contents, err := batch.Examine(partition.records, len(partition.records))
+	valid, digest, contents, err := batch.Examine(try.Records, len(try.Records))
 	if err != nil {
 		return err
 	}
-	if valid.Transactional() != (p.transactionalID != "") {
-		return errHalfTransactional
-	}
-	if topic.Settings.RequiresIdempotence && !valid.Idempotent() {
-		return errNotIdempotent
-	}
-	if valid.Codec() == batch.Zstd && p.version < wire.ProduceZstdVersion {
-		return errZstdTooEarly
-	}
-	var refusals *lane.Refusals
-	if !valid.Idempotent() {
-		if refusals = p.pipe(partition, name); p.abandoned {
-			return errAbandoned
-		} else if p.conn.pipeline.fenced.Load() {
-			return errFenced
-		} else if p.refusesEarly(partition, name) {
-			return errStopping
-		}
-	}
-	var outOfRun error
-	if p.conn.keepsRuns(valid) {
-		outOfRun = p.conn.checkRun(name, valid)
-		partition.inRun, partition.name = outOfRun == nil || valid.Transactional(), name
-	}
-	if p.call.oldAppend() {
-		refusals.Add(name)
-		if p.version >= wire.ProduceHintsVersion && p.conn.asksSeldom() {
-			partition.hint = p.brokers.hint(p.call.clientMap(), name)
-		}
-		return errOldAppend
-	}
-	if p.call.doubted {
-		refusals.Add(name)
-		return errInDoubt
-	}
-	if p.nudge(partition, name, valid) {
-		p.conn.server.metrics.nudgedProducers.Inc()
-		return ErrStaleMetadata
-	}
-	if outOfRun != nil && !valid.Transactional() { // after the refusals that send a client elsewhere
-		return outOfRun
-	}
-	a := lane.Append{Partition: name, Batch: valid, Digest: digest, Waiter: partition, RetriesLate: p.conn.gets(compat.LateRetries) || p.conn.mayHaveStalled(valid)}
-	if len(valid) > topic.Settings.MaxBatchBytes {
-		err = batch.TooLarge(len(valid), topic.Settings.MaxBatchBytes)
-	} else if contents.Keyless && topic.Settings.Cleaning.On {
-		err = errNoKey
-	} else if err = topic.Settings.CheckRecords(contents, time.Now); err == nil && topic.Settings.RewritesBatches() {
-		a.Batch, err = p.rewrite(valid, topic)
-	}
-	switch {
-	case err == errNoRoom:
-		refusals.Add(name)
+	if err := p.checkKind(valid, topic); err != nil {
 		return err
-	case err != nil && !valid.Idempotent():
+	}
+	if err := p.admit(try, valid); err != nil {
 		return err
-	case err != nil:
+	}
+
+	a := lane.Append{Partition: try.Partition, Digest: digest, Waiter: partition}
+	if a.Batch, err = p.applySettings(valid, contents, topic); err != nil {
+		if err == errNoRoom || !valid.Idempotent() {
+			return err
+		}
 		a.Batch, a.OnlyRetry = valid.Header(), true
 	}
-	if valid.Idempotent() {
-		partition.lone = p.conn.gets(compat.LoneAcks)
-		a.NoNewStart = partition.lone && !a.RetriesLate
-		partition.gapSince, a.Repeated = p.conn.gaps.repeats(name, valid)
-		a.Insisted = a.Repeated && p.call.Arrived()-partition.gapSince >= gapPatience
-	} else {
-		a.Sender, a.Refusals = p.call.sender(valid, p.Acks), refusals
-		a.Reversible = p.reverses()
-	}
+	p.appends = append(p.appends, a)
+	try.Append = &p.appends[len(p.appends)-1]
+	p.client.Annotate(try, valid, time.Now)
 	if p.transactionalID != "" {
-		a.TransactionalID, a.RaisesEpochs, a.Sender.Connected = p.transactionalID, p.version >= wire.ProduceRaisesEpochsVersion, p.conn.transactingSince
-		a.OnlyFirst = outOfRun == errBehindRefusal
-		if !a.RaisesEpochs && p.conn.gets(compat.EarlyHangUp) {
-			p.conn.server.transactors.join(p.conn, valid.ProducerID())
+		p.joinTransaction(try.Append)
+	}
+	return err
+}
+
+func (p *produce) mayExamine(try *Attempt, topic *catalog.Topic) error {
+	switch b := batch.First(try.Records); {
+	case p.Acks < -1 || p.Acks > 1:
+		return errBadAcks
+	case try.LeftOut != nil:
+		return p.conn.refuseLeftOut(topic, try.LeftOut.Bytes)
+	case b != nil && b.Codec() != batch.Uncompressed && !p.mayInflate():
+		return errOutstayed
+	}
+	return nil
+}
+
+func (p *produce) checkKind(b batch.Batch, topic *catalog.Topic) error {
+	switch {
+	case b.Transactional() != (p.transactionalID != ""):
+		return errHalfTransactional
+	case topic.Settings.RequiresIdempotence && !b.Idempotent():
+		return errNotIdempotent
+	case b.Codec() == batch.Zstd && p.call.version < wire.ProduceZstdVersion:
+		return errZstdTooEarly
+	}
+	return nil
+}
+
+// admit refuses a sound batch if that keeps its producer's order, or sends the producer to a better broker.
+func (p *produce) admit(try *Attempt, b batch.Batch) error {
+	if err := p.client.Admit(try, b); err != nil {
+		return err
+	}
+	if err := p.conn.route.RouteBatch(&p.route, try, b, p.call.unfitToAppend()); err != nil {
+		return err
+	}
+	return p.client.CheckSequence(try)
+}
+
+// unfitToAppend is why this node may store none of the call's batches, or nil.
+func (c *call) unfitToAppend() error {
+	switch {
+	case c.oldAppend():
+		return ErrOldAppend
+	case c.doubted:
+		return errInDoubt
+	}
+	return nil
+}
+
+// applySettings returns the batch as its topic stores it.
+func (p *produce) applySettings(b batch.Batch, contents batch.Contents, topic *catalog.Topic) (batch.Batch, error) {
+	switch {
+	case len(b) > topic.Settings.MaxBatchBytes:
+		return nil, batch.TooLarge(len(b), topic.Settings.MaxBatchBytes)
+	case contents.Keyless && topic.Settings.Cleaning.On:
+		return nil, errNoKey
+	}
+	if err := topic.Settings.CheckRecords(contents, time.Now); err != nil || !topic.Settings.RewritesBatches() {
+		return b, err
+	}
+	return p.rewrite(b, topic)
+}
+
+func (p *produce) noteRefusal(try *Attempt) {
+	err := try.Refused
+	if err == ErrStaleMetadata {
+		p.conn.server.metrics.nudgedProducers.Inc()
+	}
+	p.client.NoteRefusal(try, err == errNoRoom || err == errOutstayed || err == ErrOldAppend || err == errInDoubt)
+}
+
+// refuseAll takes back the appends so far.
+func (p *produce) refuseAll(err error) {
+	for i := range p.partitions {
+		if partition := &p.partitions[i]; partition.Append != nil {
+			partition.Append, partition.Refused = nil, err
 		}
 	}
-	p.appends = append(p.appends, a)
-	partition.append = &p.appends[len(p.appends)-1]
-	return err
+	clear(p.appends)
+	p.appends = p.appends[:0]
 }
 
 // mayInflate is asked before each compressed batch. The first may, so a client that sends the rest again gets on.
@@ -405,12 +383,9 @@ func (p *produce) mayInflate() bool {
 	return spent < leastPatience || spent < maxInflating && (p.Acks == 0 || !p.conn.Gone())
 }
 
-// asksSeldom is true of franz-go. After a refusal with no hint it waits for Metadata, for up to 5 s. After any hint it tries again soon.
-func (c *conn) asksSeldom() bool { return c.gets(compat.AwaitNews) }
-
 // Done is how a lane says that the partition's append has its outcome.
 func (partition *producePartition) Done() {
-	partition.decided.Store(true)
+	partition.Decided.Store(true)
 	partition.produce.countDown()
 }
 
@@ -445,7 +420,7 @@ func (p *produce) redirect() {
 	ctx, cancel := p.conn.storeContext()
 	defer cancel()
 	ownerless := map[format.Partition]bool{}
-	if !slices.ContainsFunc(p.appends, func(a lane.Append) bool { return a.Err == nil }) && !p.endsSoonest() {
+	if p.storedNothing() && !(p.client.EndsSoonest(p.appends) && s.backend.Forwards()) {
 		for _, a := range p.appends {
 			_, _, owned := s.backend.Leader(a.Partition)
 			ownerless[a.Partition] = !owned
@@ -453,100 +428,70 @@ func (p *produce) redirect() {
 		awaitOwners(ctx)
 	}
 
-	routes := p.conn.mapFor(p.clientID)
-	for i := range p.partitions {
-		if a := p.partitions[i].append; a != nil && errors.Is(a.Err, lane.ErrNotOwner) && p.version >= wire.ProduceHintsVersion {
-			// A partition that is about to move is still said to be here. One that has just come is news.
-			if hint := p.brokers.hint(routes, a.Partition); hint.ID != s.backend.Self().ID || ownerless[a.Partition] || p.conn.asksSeldom() {
-				p.partitions[i].hint = hint
-			}
-		}
-	}
-	if len(p.brokers) > 0 && p.conn.takesAliases() && !p.conn.gets(compat.HintsOnAcks) {
-		p.brokers.alias(routes, s.snapshot.Load(), []absence{{Broker: s.backend.Self()}}) // if it is leaving, franz-go's other partitions go too
-	}
+	p.conn.route.RedirectAppends(&p.route, ownerless)
 	p.findOriginalTimes()
 	p.finish()
 }
 
+func (p *produce) storedNothing() bool {
+	return !slices.ContainsFunc(p.appends, func(a lane.Append) bool { return a.Err == nil })
+}
+
 func (p *produce) finish() {
-	p.promise.Keep(!slices.ContainsFunc(p.appends, func(a lane.Append) bool { return a.Err == nil }))
-	for i := range p.partitions {
-		p.conn.answers.give(p.partitions[i].answer, CodeRetry) // if the connection has closed, no reply was encoded
-	}
-	if p.awaited { // likewise
-		p.conn.server.hush.end(p)
-	}
+	p.promise.Keep(p.storedNothing())
+	p.client.Finish()
+	p.route.End() // if the connection has closed, no reply was encoded
 	p.recycle()
 }
 
 // EncodeReply answers with the outcomes so far.
 func (p *produce) EncodeReply(on transport.Occasion) (sendAt instant, last bool) {
-	s, now, failed := p.conn.server, on.Now, false
-	p.noteDeletedTopics()
-	for i := range p.partitions {
-		p.partitions[i].settle()
-		if _, _, err := p.partitions[i].outcome(); err != nil {
-			if failed = true; errors.Is(err, lane.ErrOldRoute) {
-				last = p.fence(p.partitions[i].append) || last
-			}
-			p.partitions[i].noteFailure(err, now)
-			s.metrics.refusedBatches.WithLabelValues(kerr.TypedErrorForCode(p.partitions[i].code(err)).Message).Inc()
-		} else {
-			p.conn.gaps.forget(p.partitions[i].append.Partition)
+	s := p.conn.server
+	p.client.NoteDeletedTopics(func(ref wire.TopicRef) bool { return s.cachedTopic(ref) != nil })
+	verdict := p.client.Settle(on.Now, s.takesAppends, s.countRefusal)
+	if verdict.CloseAfter > 0 {
+		p.conn.PartAfter(verdict.CloseAfter)
+	}
+	if verdict.CloseGap > 0 {
+		p.conn.EndApart(verdict.CloseGap)
+	}
+	throttle := max(s.transport.ThrottleTime(patienceOf(p.Acks, p.TimeoutMillis)), verdict.Throttle, p.route.End())
+	if sendAt = on.Now; !verdict.Failed {
+		// A client that is asked to wait gains nothing from spaced acks, and each would be a write of its own.
+		if p.Acks != 0 && throttle == 0 {
+			sendAt = p.pace(on)
 		}
-	}
-	last = p.unpipe() || last
-	if p.Surplus != nil {
-		failed, last = true, last || p.Surplus.Plain
-	}
-	// A client that is asked to wait gains nothing from spaced acks, and each would be a write of its own.
-	sendAt, throttle := now, s.transport.ThrottleTime(p.patience)
-	if p.conn.pipeline.fenced.Load() {
-		throttle = max(throttle, fenceThrottle)
-	}
-	if p.endsApart {
-		if p.conn.EndApart(endGap); last {
-			throttle = max(throttle, 2*endGap)
-		}
-	}
-	if p.awaited {
-		throttle = max(throttle, s.hush.end(p))
-	}
-	if !failed && p.Acks != 0 && throttle == 0 {
-		a := p.ack(on)
-		sendAt = p.conn.spacing.sendTime(a)
-		p.conn.watchWindow(p.clientID, a, sendAt)
-	}
-	if !failed {
 		s.metrics.ackSeconds.Observe((sendAt - p.call.Arrived()).Seconds())
 	}
 	if p.Acks != 0 {
 		p.encodeOutcomes(!on.Overdue, throttle)
 	}
 	// A closed connection is all that can tell a producer that wants no acks to look for the owner again.
-	return sendAt, last || failed && p.Acks == 0
+	return sendAt, verdict.Last || verdict.Failed && p.Acks == 0
 }
 
-func (partition *producePartition) noteFailure(err error, now instant) {
-	if partition.inRun {
-		partition.produce.conn.runs.failed(partition.name, batch.First(partition.records))
-	}
-	switch a, gaps := partition.append, &partition.produce.conn.gaps; {
-	case a == nil || errors.Is(err, lane.ErrNotFirst): // which may be behind a batch that the client insists on
-	case errors.Is(err, lane.ErrMidstream) || errors.Is(err, lane.ErrOvertaking):
-		gaps.refused(a.Partition, a.Batch, partition.gapSince, now)
-	default:
-		gaps.forget(a.Partition)
-	}
+func (s *Server) takesAppends(p format.Partition) bool { return s.backend.Forwards() || s.owns(p) }
+
+func (s *Server) countRefusal(code int16) {
+	s.metrics.refusedBatches.WithLabelValues(kerr.TypedErrorForCode(code).Message).Inc()
 }
 
-func (p *produce) ack(on transport.Occasion) committedAck {
-	a := committedAck{arrived: p.call.Arrived(), committed: on.Now, inFlight: on.Places, batches: len(p.appends)}
-	for i := range p.appends {
-		a.largestBatch, a.partition = max(a.largestBatch, len(p.appends[i].Batch)), uint32(p.appends[i].Partition.Index)
+// pace returns when to send an ack. It also helps a producer that is held back by its limit on requests in flight.
+func (p *produce) pace(on transport.Occasion) instant {
+	sendAt, use := p.client.Pace(p.appends, on.Places, on.Now)
+	if use.Acks == 0 {
+		return sendAt
 	}
-	return a
+	logger := p.conn.server.config.Logger
+	wide, asked := p.conn.route.Widen(p.client.Request, use, on.Now)
+	if asked {
+		logger.Info("giving a busy producer more connections", "client_id", shorten(p.client.ClientID), "address", p.conn.Host())
+	}
+	if advice, largest := p.client.Advice(use, wide); advice != "" {
+		logger.Warn("a producer is held back by its five requests in flight: "+advice,
+			"client_id", shorten(p.client.ClientID), "address", p.conn.Host(), "largest_batch_bytes", largest)
+	}
+	return sendAt
 }
 
 // encodeOutcomes reads what is found out after the outcomes only if that work is finished.
@@ -555,46 +500,50 @@ func (p *produce) encodeOutcomes(finished bool, throttle time.Duration) {
 	rest, topics := p.mentionedSurplus(), len(p.Topics)
 	e.Length(topics + rest.Topics)
 	for ref, partitions := range p.eachTopic {
-		e.Topic(ref)
+		e.Topic(*ref)
 		if topics--; topics > 0 {
 			e.Length(mentioned(partitions))
 		} else {
 			e.Length(mentioned(partitions) + rest.Partitions)
 		}
 		for i := range partitions {
-			if partitions[i].withheld {
-				continue
-			}
-			partitions[i].encodeOutcome(&e, p.version, finished)
-			if finished {
-				e.CurrentLeader(0, partitions[i].hint)
-			} else {
-				e.NoTags()
+			if partitions[i].Mentioned() {
+				p.encodeOutcome(&e, &partitions[i], finished)
 			}
 		}
 		if topics == 0 {
-			rest.Encode(&e, p.version, CodeInDoubt) // which makes no client give a batch up, or look for another node
+			rest.Encode(&e, p.client.Version, CodeInDoubt) // which makes no client give a batch up, or look for another node
 		}
 		e.NoTags()
 	}
-	if p.version >= 1 {
+	if p.client.Version >= 1 {
 		e.Int32(int32(throttle.Milliseconds())) // which clients wait out before their next request (KIP-219)
 	}
 	if finished {
-		e.NodeEndpoints(p.hintedWidely(), !p.conn.gets(compat.NoRacks))
+		e.NodeEndpoints(p.route.Endpoints, p.client.SeesRacks())
 	} else {
 		e.NoTags()
 	}
 	p.call.EndReply(e.Buf, nil)
 }
 
-func (partition *producePartition) encodeOutcome(e *wire.Encoder, version int16, finished bool) {
-	offset, start, err := partition.outcome()
-	code := partition.code(err)
-	if err == nil && partition.lone {
-		code = codeLoneAck
+func mentioned(partitions []producePartition) (count int) {
+	for i := range partitions {
+		if partitions[i].Mentioned() {
+			count++
+		}
 	}
-	e.ProducePartition(version, partition.index, code, offset, partition.appendTime(err, finished), start, messageOf(err))
+	return count
+}
+
+func (p *produce) encodeOutcome(e *wire.Encoder, partition *producePartition, finished bool) {
+	code, offset, start, err := p.client.Answer(&partition.Attempt)
+	e.ProducePartition(p.client.Version, partition.Index, code, offset, partition.appendTime(err, finished), start, messageOf(err))
+	if finished {
+		e.CurrentLeader(0, partition.Leader)
+	} else {
+		e.NoTags()
+	}
 }
 
 func (p *produce) recycle() {

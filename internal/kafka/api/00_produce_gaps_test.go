@@ -1,7 +1,6 @@
 package api
 
 import (
-	"slices"
 	"testing"
 	"time"
 
@@ -20,11 +19,6 @@ func sequenced(first int32) batch.Batch {
 	return batchtest.Seal(draft)
 }
 
-func isRepeat(conn *gaps, p format.Partition, b batch.Batch) bool {
-	_, repeats := conn.repeats(p, b)
-	return repeats
-}
-
 func TestAClientInsistsByRepeatingItsOldestBatchAndNoEarlierOne(t *testing.T) {
 	inVirtualTime(t, smallNode, func(t *testing.T, s *testServer) {
 		c := s.dial()
@@ -36,7 +30,7 @@ func TestAClientInsistsByRepeatingItsOldestBatchAndNoEarlierOne(t *testing.T) {
 			s.fake.change(func() { insisted = s.fake.held[0].Insisted })
 			s.fake.stopHolding()
 			receive[*kmsg.ProduceResponse](c, req)
-			time.Sleep(gapPatience * 2 / 3)
+			time.Sleep(GapPatience * 2 / 3)
 			return insisted
 		}
 		for i, step := range []struct {
@@ -53,52 +47,6 @@ func TestAClientInsistsByRepeatingItsOldestBatchAndNoEarlierOne(t *testing.T) {
 			t.Error("a gap after an ack is as old as one before it")
 		}
 	})
-}
-
-func TestOnlyTheEarliestRefusedBatchOfAConnectionRepeats(t *testing.T) {
-	var conn gaps
-	var p format.Partition
-	conn.refused(p, sequenced(5), 0, 0)
-	conn.refused(p, sequenced(6), 0, 0)
-	if isRepeat(&conn, p, sequenced(6)) || !isRepeat(&conn, p, sequenced(5)) {
-		t.Error("of 5 and 6, it is 5 that repeats")
-	}
-	conn.refused(p, sequenced(5), 0, 0)
-	if isRepeat(&conn, p, sequenced(4)) || isRepeat(&conn, p, sequenced(5)) {
-		t.Error("5 repeats, although 4 has come since")
-	}
-}
-
-func TestAConnectionRemembersFewRefusedBatches(t *testing.T) {
-	var conn gaps
-	for index := range int32(10 * maxGaps) {
-		conn.refused(format.Partition{Index: index}, sequenced(5), 0, 0)
-	}
-	if len(conn.streams) != maxGaps {
-		t.Errorf("it has %d", len(conn.streams))
-	}
-}
-
-func TestAProducerThatIsMidstreamInThousandsOfPartitionsGetsIntoThemAll(t *testing.T) {
-	const rounds = 16
-	var conn gaps
-	var waiting []format.Partition
-	for index := range int32(rounds * maxGaps) {
-		conn.refused(format.Partition{Topic: 1, Index: index}, sequenced(5), 0, 0) // and never sent again
-		waiting = append(waiting, format.Partition{Topic: 2, Index: index})
-	}
-	for range rounds + 1 {
-		waiting = slices.DeleteFunc(waiting, func(p format.Partition) bool {
-			if isRepeat(&conn, p, sequenced(5)) {
-				return true
-			}
-			conn.refused(p, sequenced(5), 0, gapPatience)
-			return false
-		})
-	}
-	if len(waiting) > 0 {
-		t.Errorf("%d partitions still refuse it", len(waiting))
-	}
 }
 
 // If it did, it would be stored first, and the one before it refused for good.

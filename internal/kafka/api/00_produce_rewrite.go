@@ -59,7 +59,7 @@ func (p *produce) findOriginalTimes() {
 	ctx, cancel := context.WithTimeout(p.conn.ctx, originalWait)
 	defer cancel()
 	for i := range p.partitions {
-		if a := p.partitions[i].append; a != nil && lacksAppendTime(*a) {
+		if a := p.partitions[i].Append; a != nil && lacksAppendTime(*a) {
 			p.partitions[i].originalTime = p.conn.appendTimeAt(ctx, a.Partition, a.Offset)
 		}
 	}
@@ -93,7 +93,7 @@ func (partition *producePartition) appendTime(err error, finished bool) int64 {
 	case err != nil:
 		return noAppendTime
 	case finished:
-		return cmp.Or(partition.append.AppendTime, partition.originalTime, noAppendTime)
+		return cmp.Or(partition.Append.AppendTime, partition.originalTime, noAppendTime)
 	}
-	return cmp.Or(partition.append.AppendTime, noAppendTime)
+	return cmp.Or(partition.Append.AppendTime, noAppendTime)
 }

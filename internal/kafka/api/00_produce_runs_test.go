@@ -68,7 +68,7 @@ func TestLibrdkafkasRunUsesNoneOfItsRetries(t *testing.T) {
 			for sequence := int32(5); sequence < 8; sequence++ {
 				got := c.produce(produceRequest(13, "events", sequenced(sequence)))[0]
 				expectCode(t, sequence, got.ErrorCode, kerr.NotLeaderForPartition)
-				if begins := *got.ErrorMessage == errBeginsRun.Message; begins != (round == 0) {
+				if begins := *got.ErrorMessage == ErrBeginsRun.Message; begins != (round == 0) {
 					t.Errorf("in round %d, batch %d is told %q", round, sequence, *got.ErrorMessage)
 				}
 			}
@@ -99,16 +99,6 @@ func TestLibrdkafkaGetsOnThoughNoConnectionCarriesTwoRequests(t *testing.T) {
 			if s.offer(s.dialNamed("librdkafka"), 5, nil) != reaches {
 				t.Errorf("try %d reaches its lane: %t", i, !reaches)
 			}
-		}
-	})
-}
-
-func TestLibrdkafkaGetsOnThoughItsNodeForgetsWhatItHasRefused(t *testing.T) {
-	inVirtualTime(t, Config{}, func(t *testing.T, s *testServer) {
-		c := s.dialNamed("librdkafka")
-		s.offer(c, 5, nil)
-		if clear(s.beginnings[:]); !s.offer(c, 5, nil) {
-			t.Error("it is refused twice")
 		}
 	})
 }
@@ -184,7 +174,7 @@ func TestOnlyTheOwnerRefusesATransactionsBatchThatMayHaveOvertakenAnother(t *tes
 					}
 				})
 				s.decide(step.sequence, step.outcome, false)
-				if code := c.produced(req)[0].ErrorCode; step.outcome == nil && code != codeLoneAck || step.outcome != nil && code != CodeRetry {
+				if code := c.produced(req)[0].ErrorCode; step.outcome == nil && code != CodeLoneAck || step.outcome != nil && code != CodeRetry {
 					t.Errorf("%s: at step %d, batch %d gets %d", name, i, step.sequence, code)
 				}
 			}

@@ -1,13 +1,12 @@
 package api
 
 import (
-	"errors"
 	"fmt"
 
 	"github.com/twmb/franz-go/pkg/kerr"
 
 	"driftlog/internal/auth"
-	"driftlog/internal/kafka/compat"
+	"driftlog/internal/kafka/wire"
 	"driftlog/internal/log/lane"
 	"driftlog/internal/log/part"
 )
@@ -33,17 +32,9 @@ func (p *produce) forbidden() error {
 	return nil
 }
 
-// abortable is for a batch that its producer's epoch can never have. It makes the client abort, and begin the next epoch.
-//
-// A client that aborts may give the sequence of a batch that was stored after all to its next transaction, and franz-go would take
-// OUT_OF_ORDER_SEQUENCE_NUMBER for fatal. Java takes UNKNOWN_PRODUCER_ID for a log that has been cut, and sends the batch again until it times out.
-// It gets what Kafka says after a timeout, and of a sequence. Kafka Streams recovers from those two, and shuts down at INVALID_TXN_STATE.
-func (c *conn) abortable(a *lane.Append) error {
-	switch {
-	case !c.gets(compat.LateRetries):
-		return Refuse(kerr.UnknownProducerID.Code, a.Err.Error())
-	case errors.Is(a.Err, lane.ErrPartClosed):
-		return Refuse(kerr.InvalidProducerEpoch.Code, a.Err.Error())
+func (p *produce) joinTransaction(a *lane.Append) {
+	a.TransactionalID, a.RaisesEpochs = p.transactionalID, p.call.version >= wire.ProduceRaisesEpochsVersion
+	if a.Sender.Connected = p.conn.transactingSince; p.client.ClosesAfterAbort() {
+		p.conn.server.transactors.join(p.conn, a.Batch.ProducerID())
 	}
-	return a.Err
 }

@@ -151,7 +151,7 @@ func TestAbortsAreListedAsAReaderMeetsThem(t *testing.T) {
 	aborts := []format.Abort{{Producer: 2, First: 12, Marker: 14}, {Producer: 2, First: 15, Marker: 16}, {Producer: 1, First: 0, Marker: 17},
 		{Producer: 3, First: 5, Marker: 18}, {Producer: 4, First: 1, Marker: 30}}
 	want := []format.Abort{aborts[3], aborts[0], aborts[2], aborts[1], aborts[4]}
-	if got := inOrderMet(aborts, [][]byte{data}); !slices.Equal(got, want) {
+	if got := AbortsInOrderMet(aborts, [][]byte{data}); !slices.Equal(got, want) {
 		t.Errorf("got %v, want %v", got, want)
 	}
 }

@@ -3,7 +3,6 @@ package api
 import (
 	"driftlog/internal/catalog"
 	"driftlog/internal/format"
-	"driftlog/internal/kafka/compat"
 	"driftlog/internal/kafka/transport"
 	"driftlog/internal/kafka/wire"
 )
@@ -42,23 +41,22 @@ func (p *produce) checkSurplus() error {
 	return err
 }
 
-// refuseSurplus keeps later batches from passing these. After one without idempotence the connection stores no more such, and this reply is its last.
+// refuseSurplus keeps later batches from passing those that were not decoded.
 func (p *produce) refuseSurplus() {
 	if p.Surplus == nil {
 		return
 	}
-	c := p.conn
-	c.pipeline.adrift = c.pipeline.adrift || p.Surplus.Plain
+	p.client.NoteSurplus(p.Surplus.Plain)
 	_ = p.Surplus.Walk(func(wire.TopicRef, int) {}, func(ref wire.TopicRef, index int32, _ []byte) { // it has been checked
-		if topic := c.server.cachedTopic(ref); topic != nil {
-			c.gaps.forget(format.Partition{Topic: topic.ID, Index: index})
+		if topic := p.conn.server.cachedTopic(ref); topic != nil {
+			p.client.NoteSurplusIn(format.Partition{Topic: topic.ID, Index: index})
 		}
 	})
 }
 
-// mentionedSurplus is empty for a client that keeps a batch only for as long as it hears nothing of it.
+// mentionedSurplus is the part of the surplus that the reply has.
 func (p *produce) mentionedSurplus() wire.Surplus {
-	if p.Surplus == nil || p.conn.gets(compat.NoRefusals) {
+	if p.Surplus == nil || !p.client.MentionsSurplus() {
 		return wire.Surplus{}
 	}
 	return *p.Surplus

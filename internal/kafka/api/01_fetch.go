@@ -17,7 +17,6 @@ import (
 	"driftlog/internal/auth"
 	"driftlog/internal/batch"
 	"driftlog/internal/format"
-	"driftlog/internal/kafka/compat"
 	"driftlog/internal/kafka/transport"
 	"driftlog/internal/kafka/wire"
 	"driftlog/internal/log/lane"
@@ -46,9 +45,11 @@ type fetch struct {
 	wanted     []fetchPartition  // that the request names
 	partitions []*fetchPartition // to read, in order: the request's, or its session's
 	reads      []lane.Read       // one for each partition that exists
-	brokers    hintedBrokers
 	splices    []transport.Splice
-	routes     clientMap // once [routedConsumer.strays] has needed it
+
+	// client decides what this kind of client is told, and route whether it is sent to another broker.
+	client Fetch
+	route  FetchRoute
 }
 
 // fetchPool keeps the arrays, since a consumer asks about the same partitions many times a second.
@@ -95,17 +96,19 @@ func (s *Server) startFetch(c *call, body []byte) error {
 func (f *fetch) run() {
 	c := f.call
 	c.AwaitTurn()
-	c.conn.fetchedAt.Store(0)
+	f.client = Fetch{Request: c.request(), Sessionless: f.SessionEpoch == wire.NoSessionEpoch}
+	f.route = FetchRoute{Request: f.client.Request, Rack: f.Rack}
+	f.client.Begin()
 	f.MaxBytes = min(f.MaxBytes, max(c.conn.NextPortion(), f.MinBytes))
 	session, incremental, code := c.conn.joinSession(f)
 	if code == 0 {
 		f.findPartitions()
-		f.steer()
-		f.nudge()
-		f.allowForBacklogs()
+		f.redirect()
+		f.client.AllowForBacklogs(f.reads)
 		f.poll()
-		f.noteBacklogs()
+		f.client.NoteBacklogs(f.reads)
 		f.topUp()
+		f.client.DoneReading(f.server.now())
 		f.setErrorCodes(session != nil)
 		f.withholdRevoked()
 		f.server.backend.Sent(f.reads)
@@ -115,7 +118,7 @@ func (f *fetch) run() {
 	for _, p := range f.partitions {
 		p.read, p.code, p.hint, p.preferred = nil, 0, wire.LeaderHint{}, preferredReplica{}
 	}
-	c.conn.fetchedAt.Store(int64(f.server.now()))
+	f.client.End(f.server.now())
 	f.recycle()
 	c.Answer()
 }
@@ -153,6 +156,43 @@ func (f *fetch) findPartitions() {
 	}
 }
 
+// redirect takes back the reads that another broker is to serve. The fetch then has fewer reads than partitions, and so does not wait.
+func (f *fetch) redirect() {
+	redirects := f.call.conn.route.RouteReads(&f.route, f.reads, f.server.now())
+	if redirects == nil {
+		return
+	}
+	kept := 0
+	for _, p := range f.partitions {
+		if p.read == nil {
+			continue
+		}
+		r := redirects[0]
+		if redirects = redirects[1:]; !r.Leaves() {
+			to := &f.reads[kept]
+			*to, *p.read, p.read = *p.read, *to, to // so that each keeps an array of its own
+			kept++
+			continue
+		}
+		p.follow(r)
+		if p.read = nil; r.Refused {
+			f.server.metrics.nudged.Inc()
+		} else {
+			f.server.metrics.steered.Inc()
+		}
+	}
+	f.reads = f.reads[:kept]
+}
+
+func (p *fetchPartition) follow(r Redirect) {
+	if r.Refused {
+		p.code, p.hint = CodeRetry, r.Leader
+	}
+	if r.Preferred {
+		p.preferred = preferredReplica{true, r.Replica, offsetsOf(p.read)}
+	}
+}
+
 // poll reads until there is something worth an answer, or the time is up.
 func (f *fetch) poll() {
 	f.server.config.Visits.polls.Add(1)
@@ -174,11 +214,11 @@ func (f *fetch) poll() {
 			if found.loading {
 				lastChance = !f.await(context.Background(), changed, patience)
 			} else {
-				// Java and librdkafka ask where to go, and where to resume, on the connections that they fetch on.
+				// Clients may ask where to go, and where to resume, on the connections that they fetch on.
 				f.call.conn.Hold(context.Background(), func(held context.Context) { lastChance = !f.await(held, changed, patience) })
 			}
-			if f.server.snapshot.Load().isNews() {
-				f.nudge()
+			if f.server.nodes.HasNews() {
+				f.redirect()
 			}
 		}
 	}
@@ -208,22 +248,11 @@ func (f *fetch) readAll() (changed <-chan struct{}, found findings) {
 		read := &f.reads[i]
 		found.bytes += read.Bytes
 		found.loading = found.loading || read.Loading
-		found.endless = found.endless || read.Loading && read.End < 0 && !f.leavesEndOpen(read)
+		found.endless = found.endless || read.Loading && read.End < 0 && !f.client.LeavesEndOpen(read)
 		found.failed, found.served = found.failed || read.Err != nil, found.served || read.Err == nil
 		found.misdirected = found.misdirected || misdirected(read.Err)
 	}
 	return changed, found
-}
-
-// leavesEndOpen reports whether a partition can be answered with no end and no error. These clients would back off from it after an error, and read its next events late.
-func (f *fetch) leavesEndOpen(read *lane.Read) bool {
-	return read.Undecided && (f.call.conn.gets(compat.OpenEnds) || f.mayBeKafkaJS())
-}
-
-// mayBeKafkaJS is for a client that takes no event from a reply in which any partition has an error, and joins its group anew.
-// Java before 2.4 looks the same but for its sessions, and would take none from a reply that leaves a partition out.
-func (f *fetch) mayBeKafkaJS() bool {
-	return f.call.looksLikeKafkaJS() && f.call.conn.inNoRow() && f.SessionEpoch == wire.NoSessionEpoch
 }
 
 func misdirected(err error) bool {
@@ -268,14 +297,14 @@ func (f *fetch) isBehind() bool {
 }
 
 // await reports false if the fetch must be answered now, though it has time left.
-// A nudge does not wait for its next fetch: the node that is absent may have the only partitions with anything to read.
+// A redirection does not wait for the next fetch: the node that is absent may have the only partitions with anything to read.
 func (f *fetch) await(ctx context.Context, changed <-chan struct{}, patience time.Duration) bool {
 	timer := time.NewTimer(patience)
 	defer timer.Stop()
 	select {
 	case <-changed:
 		return true
-	case <-f.server.snapshot.Load().news:
+	case <-f.server.nodes.News():
 		return true
 	case <-timer.C:
 	case <-ctx.Done():
@@ -294,11 +323,10 @@ func (f *fetch) awaitOwners() {
 
 // setErrorCodes turns the reads' errors into codes and hints.
 func (f *fetch) setErrorCodes(inSession bool) {
-	var routes clientMap
 	// Without a session or any event, a reply with no error could be taken to say that there is nothing more.
 	carriesOn := inSession || slices.ContainsFunc(f.reads, func(r lane.Read) bool { return r.Bytes > 0 })
 	for _, p := range f.partitions {
-		if p.read != nil && p.read.Err == nil && p.read.End < 0 && !(carriesOn && f.leavesEndOpen(p.read)) {
+		if p.read != nil && p.read.Err == nil && p.read.End < 0 && !(carriesOn && f.client.LeavesEndOpen(p.read)) {
 			p.code = CodeRetry // there is no end to tell of yet
 		}
 		if p.read == nil || p.read.Err == nil {
@@ -307,12 +335,7 @@ func (f *fetch) setErrorCodes(inSession bool) {
 		err := p.read.Err
 		p.code = PartitionCode(err)
 		if misdirected(err) {
-			if routes.routes == nil {
-				routes = f.call.clientMap()
-			}
-			if f.sendBack(p, routes); f.call.version >= wire.FetchHintsVersion {
-				p.hint = f.brokers.hint(routes, p.read.Partition)
-			}
+			p.follow(f.call.conn.route.RedirectRead(&f.route, p.read))
 		}
 		if errors.Is(err, format.ErrDamaged) || errors.Is(err, lane.ErrNotServed) {
 			f.server.transport.Warn("cannot serve a fetch", "partition", p.read.Partition, "offset", p.Offset, "err", err)

@@ -5,18 +5,13 @@ import (
 
 	"github.com/twmb/franz-go/pkg/kerr"
 
-	"driftlog/internal/kafka/compat"
 	"driftlog/internal/timing"
 )
 
-// franz-go doubles its wait, up to 5 s, each time that a partition is refused. So it would sleep through the end of an outage.
-// If its whole session is refused it looks at Metadata all the same, but comes straight back, and the node sets the pace.
-
-// refuseWhole returns the code for a fetch that is to be refused so, or 0. That is one which is in vain, as the last was.
+// refuseWhole returns the code for a fetch whose whole session is to be refused, or 0. It waits first, to set the pace of the client's retries.
 func (f *fetch) refuseWhole() int16 {
 	c := f.call.conn
-	again := c.course.inVain
-	if c.course.inVain = f.isInVain(); !again || !c.course.inVain || !c.gets(compat.SteadyRetries) || c.session == nil || !f.namesTopicsByID() {
+	if !f.client.RefusesWhole(f.isInVain()) || c.session == nil || !f.namesTopicsByID() {
 		return 0
 	}
 	f.dropBatches()

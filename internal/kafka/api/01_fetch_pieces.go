@@ -1,9 +1,6 @@
 package api
 
-import (
-	"driftlog/internal/batch"
-	"driftlog/internal/kafka/compat"
-)
+import "driftlog/internal/batch"
 
 // A reply's batches stay in the lanes' memory, but each piece of them needs a pointer. With tiny batches those take
 // more than the batches do. A fetch need not wait for that memory as other requests must: it can bring less.
@@ -15,7 +12,7 @@ const pieceBytes = 3 * 24
 // them, lowers the fetch's limits so that reading again will make fewer, and reports false.
 func (f *fetch) chargeForPieces(base, foundBytes int) bool {
 	c, pieces := f.call, 0
-	bare := c.conn.gets(compat.NoPositionEpochs)
+	bare := f.client.HidesLeaderEpochs()
 	for i := range f.reads {
 		// An abort takes no more than a piece does.
 		if pieces += cap(f.reads[i].Batches) + len(f.reads[i].Aborts); bare {

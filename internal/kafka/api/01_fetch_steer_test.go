@@ -99,7 +99,7 @@ func TestAReaderThatGotNothingWhereItWasSteeredIsServedHere(t *testing.T) {
 		if steeredAfter(timeout, 1) || steeredAfter(timeout, 2) {
 			t.Error("a reader that has timed out in its zone is sent straight back there")
 		}
-		if !steeredAfter(restPerAbsence*timeout, 2) {
+		if !steeredAfter(RestPerAbsence*timeout, 2) {
 			t.Error("its zone is never tried again")
 		}
 	})
@@ -142,7 +142,7 @@ func TestAReaderThatItsMapSendsElsewhereIsNudgedEverMoreSeldom(t *testing.T) {
 				}
 				refusals, at = append(refusals, len(got)), append(at, time.Since(began))
 			}
-			if !slices.Equal(refusals, want) || len(at) > 0 && (at[0] < strayGraceOfReader || at[0] > 2*strayGraceOfReader || at[1]-at[0] < strayRest || at[2]-at[1] < 4*strayRest) {
+			if !slices.Equal(refusals, want) || len(at) > 0 && (at[0] < StrayGraceOfReader || at[0] > 2*StrayGraceOfReader || at[1]-at[0] < StrayRest || at[2]-at[1] < 4*StrayRest) {
 				t.Errorf("with rack %q, %v partitions are refused at %v", rack, refusals, at)
 			}
 		}

@@ -2,34 +2,29 @@ package api
 
 import (
 	"context"
-	"time"
 
 	"driftlog/internal/batch"
 	"driftlog/internal/log/lane"
 )
 
 // A read stops where its data stops being at hand: at a pack that is still loading, or where the packs end. So a reader that
-// is a little behind on many partitions gets each in two or three scraps. KafkaJS commits after every one, and waits a put for
-// that. Its fetch is therefore topped up: the reads go on from where they stopped. See journal/suites-under-crews.md.
+// is a little behind on many partitions gets each in two or three scraps. Some clients commit after every one.
+// Their fetches are topped up: the reads go on from where they stopped. See journal/suites-under-crews.md.
 
 const (
-	// Only a reader that is new, or has been away for maxTopUpWait, is topped up. So the wait is small beside its own pace.
-	maxTopUpWait = 3 * time.Second
 	// maxTopUpBytes bounds what a fetch holds while it waits.
 	maxTopUpBytes = 4 << 20
 	// minScraps is how many unfinished reads make it worth waiting.
 	minScraps = 16
 )
 
-// topUp is for clients that match no workaround, since KafkaJS does not say what it is. It keeps to the fetch's own limits.
+// topUp keeps to the fetch's own limits.
 func (f *fetch) topUp() {
-	c, course := f.call, &f.call.conn.course
-	away := course.answeredAt == 0 || c.Arrived()-course.answeredAt >= maxTopUpWait
-	defer func() { course.answeredAt = f.server.now() }()
-	if !away || !c.conn.inNoRow() || len(f.reads) < len(f.partitions) {
+	c := f.call
+	if !f.client.WantsTopUp() || len(f.reads) < len(f.partitions) {
 		return
 	}
-	charged, deadline := c.Charged(), c.Arrived()+min(f.MaxWait, maxTopUpWait)
+	charged, deadline := c.Charged(), c.Arrived()+min(f.MaxWait, MaxTopUpWait)
 	defer c.LowerCharge(charged)
 	for least := minScraps; f.server.now() < deadline; least = 1 {
 		scraps, held := f.scraps()
@@ -52,7 +47,7 @@ func (f *fetch) scraps() (scraps []*lane.Read, held int) {
 		if r.Err != nil || r.Bytes > r.MaxBytes/2 {
 			return nil, 0
 		}
-		if held += r.Bytes; nextOffset(r) < r.Limit() && len(r.Aborts) == 0 { // lists of two moments need not agree
+		if held += r.Bytes; NextOffset(r) < r.Limit() && len(r.Aborts) == 0 { // lists of two moments need not agree
 			scraps = append(scraps, r)
 		}
 	}
@@ -63,7 +58,7 @@ func (f *fetch) scraps() (scraps []*lane.Read, held int) {
 func (f *fetch) readOn(scraps []*lane.Read, room int) (changed <-chan struct{}, gained, ok bool) {
 	sequels := make([]lane.Read, len(scraps))
 	for i, r := range scraps {
-		sequels[i] = lane.Read{Partition: r.Partition, LeaderEpoch: r.LeaderEpoch, Offset: nextOffset(r), MaxBytes: r.MaxBytes - r.Bytes, Consumer: r.Consumer, Committed: r.Committed}
+		sequels[i] = lane.Read{Partition: r.Partition, LeaderEpoch: r.LeaderEpoch, Offset: NextOffset(r), MaxBytes: r.MaxBytes - r.Bytes, Consumer: r.Consumer, Committed: r.Committed}
 	}
 	ctx, cancel := f.call.conn.storeContext()
 	defer cancel()
@@ -84,12 +79,4 @@ func (f *fetch) readOn(scraps []*lane.Read, room int) (changed <-chan struct{}, 
 		ok = ok || sequel.Bytes > 0 || sequel.Loading
 	}
 	return changed, gained, ok
-}
-
-// nextOffset is the first that a read does not have.
-func nextOffset(r *lane.Read) int64 {
-	if r.Bytes == 0 {
-		return r.Offset
-	}
-	return batch.Next(r.Batches, r.Offset)
 }

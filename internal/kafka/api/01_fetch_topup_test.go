@@ -81,7 +81,7 @@ func TestAReaderThatKeepsAskingIsNotToppedUp(t *testing.T) {
 			s.fake.change(func() { s.fake.loading[events(i)] = i > 0 })
 		}
 		c := s.dial()
-		for _, want := range []time.Duration{maxTopUpWait, 0} {
+		for _, want := range []time.Duration{MaxTopUpWait, 0} {
 			began := time.Now()
 			if c.fetch(longPoll(make([]int64, partitions)...)); time.Since(began) != want {
 				t.Errorf("it waited %v, want %v", time.Since(began), want)

@@ -5,7 +5,6 @@ import (
 
 	"driftlog/internal/batch"
 	"driftlog/internal/format"
-	"driftlog/internal/kafka/compat"
 	"driftlog/internal/kafka/transport"
 	"driftlog/internal/kafka/wire"
 )
@@ -37,10 +36,10 @@ func (f *fetch) encodeReply(code int16, session *fetchSession, incremental bool)
 	} else if session != nil {
 		told = session.tell(incremental)
 	}
-	if (f.call.conn.gets(compat.UntoldEnds) || f.mayBeKafkaJS()) && slices.ContainsFunc(told, (*fetchPartition).hasOpenEnd) {
+	if f.client.OmitsOpenEnds() && slices.ContainsFunc(told, (*fetchPartition).hasOpenEnd) {
 		told = slices.DeleteFunc(slices.Clone(told), (*fetchPartition).hasOpenEnd)
 	}
-	e := fetchEncoder{f.call.beginReply(), f.call.version, f.call.conn.gets(compat.NoPositionEpochs), f.splices}
+	e := fetchEncoder{f.call.beginReply(), f.call.version, f.client.HidesLeaderEpochs(), f.splices}
 	e.Buf = slices.Grow(e.Buf, (len(told)+1)*usualPartitionReplyBytes)
 	e.Int32(0) // throttle time
 	if e.version >= wire.FetchSessionVersion {
@@ -57,7 +56,7 @@ func (f *fetch) encodeReply(code int16, session *fetchSession, incremental bool)
 		}
 		e.NoTags()
 	}
-	e.NodeEndpoints(f.brokers, !f.call.conn.gets(compat.NoRacks))
+	e.NodeEndpoints(f.route.Endpoints(), f.client.SeesRacks())
 	f.call.EndReply(e.Buf, e.splices)
 	f.call.RaiseCharge(f.call.ReplyCost())
 	f.splices = e.splices
@@ -86,7 +85,7 @@ func (e *fetchEncoder) partition(p *fetchPartition) {
 	}
 	var aborts []format.Abort
 	if len(batches) > 0 {
-		aborts = inOrderMet(p.read.Aborts, batches)
+		aborts = AbortsInOrderMet(p.read.Aborts, batches)
 	}
 	e.Length(len(aborts))
 	for _, abort := range aborts {
@@ -112,4 +111,18 @@ func totalBytes(pieces [][]byte) (total int) {
 		total += len(piece)
 	}
 	return total
+}
+
+// A preferredReplica sends a partition's reader to another node, as its preferred read replica (KIP-392).
+type preferredReplica struct {
+	taken   bool
+	broker  int32
+	offsets offsets // of the partition, since it is not read
+}
+
+func (d preferredReplica) id() int32 {
+	if !d.taken {
+		return -1
+	}
+	return d.broker
 }

@@ -10,7 +10,6 @@ import (
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"driftlog/internal/auth"
-	"driftlog/internal/kafka/compat"
 	"driftlog/internal/kafka/wire"
 	"driftlog/internal/log/lane"
 	"driftlog/internal/timing"
@@ -70,12 +69,12 @@ func (s *Server) listOffsets(ctx context.Context, req *kmsg.ListOffsetsRequest) 
 			questions.askOffset(topic.Topic, asked, req.IsolationLevel == wire.ReadCommitted, func(answer lane.Lookup, code int16) {
 				partitions[j] = kmsg.ListOffsetsResponseTopicPartition{
 					Partition: asked.Partition, ErrorCode: code,
-					Offset: answer.Offset, Timestamp: answer.Timestamp, LeaderEpoch: positionEpoch(ctx, answer.Epoch),
+					Offset: answer.Offset, Timestamp: answer.Timestamp, LeaderEpoch: connOf(ctx).client.PositionEpoch(answer.Epoch),
 				}
 			})
 		}
 	}
-	if connOf(ctx).gets(compat.SlowRevocation) && seeksIn(req) == 0 {
+	if connOf(ctx).client.SlowToSettle() && seeksIn(req) == 0 {
 		s.answerAsker(ctx, &questions)
 	} else {
 		questions.answerAll(ctx)

@@ -1,12 +1,11 @@
 // Metadata, v0 to v13. It creates topics on first use (03_metadata_create.go). A partition's leader is the
-// client's node in its lane's crew (maps.go). Its replicas are that leader, first, since tools take the first for the
+// client's node in its lane's crew (package steer). Its replicas are that leader, first, since tools take the first for the
 // preferred one; the lane's owner; and the nodes that serve it in other zones, since Java's client is steered only to a
 // replica. All are called in sync, so that no tool reports a partition as under-replicated. That list begins with the owner.
 
 package api
 
 import (
-	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -17,15 +16,8 @@ import (
 	"driftlog/internal/auth"
 	"driftlog/internal/catalog"
 	"driftlog/internal/format"
-	"driftlog/internal/kafka/compat"
 	"driftlog/internal/kafka/wire"
 	"driftlog/internal/timing"
-)
-
-const (
-	rebootstrapVersion = 13
-	// aiokafkaMetadataVersion is its newest.
-	aiokafkaMetadataVersion = 5
 )
 
 func asksForAll(req *kmsg.MetadataRequest) bool {
@@ -68,9 +60,8 @@ func (s *Server) metadata(ctx context.Context, req *kmsg.MetadataRequest) (respo
 			s.createMissing(ctx, topics)
 		}
 	}
-	connOf(ctx).awaitNews(ctx)
-	onlyWrites := connOf(ctx).onlyWrites()
-	if onlyWrites {
+	wait := connOf(ctx).route.Delay(callOf(ctx).request(), s.now())
+	if sleep(ctx, wait.Time); wait.Owners {
 		awaitOwners(ctx)
 	} else {
 		awaitServers(ctx)
@@ -82,126 +73,60 @@ func (s *Server) metadata(ctx context.Context, req *kmsg.MetadataRequest) (respo
 		if asksForAll(req) {
 			topics = s.visibleTopics(ctx)
 		}
-		connOf(ctx).closeSeed()
-		return s.describeRoutes(ctx, req, topics, onlyWrites)
+		return s.describeRoutes(ctx, req, topics, wait.Owners)
 	}
 }
 
-func (s *Server) describeRoutes(ctx context.Context, req *kmsg.MetadataRequest, topics []foundTopic, onlyWrites bool) kmsg.Response {
+func (s *Server) describeRoutes(ctx context.Context, req *kmsg.MetadataRequest, topics []foundTopic, onlyOwners bool) kmsg.Response {
+	c := connOf(ctx)
 	resp := metadataReply{MetadataResponse: kmsg.NewPtrMetadataResponse(), topics: make([]listedTopic, len(topics))}
-	resp.ClusterID, resp.ControllerID = new(s.backend.ClusterID()), s.backend.Self().ID
-	rebootstrap, unannounced := callOf(ctx).owesRebootstrap()
-	if rebootstrap {
-		resp.ErrorCode = kerr.RebootstrapRequired.Code // a client that is set not to do that reads the rest
-	}
-	routes, own, away := s.newRouteView(), callOf(ctx).clientMap(), callOf(ctx).deflection(req)
-	view := clientView{own.picks, away, routes.brokers, callOf(ctx).wideMapFor(req, own.client), nil, nil}
-	// Told of no leader, aiokafka drops a batch that has waited too long, and never fills the gap in its sequences. A refusal it retries for ever.
-	if callOf(ctx).mayBeAiokafka(req) {
-		view.standIns = []wire.Broker{s.backend.Self()}
-	} else if !onlyWrites && connOf(ctx).keepsNoLeader(req) {
-		view.standIns = s.standInsFor(own.client, routes.brokers)
-	}
-	if callOf(ctx).needsOneLeader() {
-		view.only = new(callOf(ctx).oneLeader())
-	}
-	resp.shared = view.sameForAll()
-	var named []wire.Broker
-	seen := map[int32]bool{}
-	for i := range topics {
-		found := &topics[i]
-		resp.topics[i] = listedTopic{foundTopic: found, operations: found.operations(ctx, req.IncludeTopicAuthorizedOperations)}
-		if found.topic == nil {
-			continue
-		}
-		list := s.partitionList(partitionListKey{found.topic, wire.MetadataLayout(req.Version), onlyWrites}, req.IsFlexible())
-		resp.topics[i].partitions = list.encodedFor(view)
-		for _, broker := range list.brokers {
-			if !seen[broker.ID] {
-				seen[broker.ID], named = true, append(named, broker)
+	query := MetadataQuery{Request: callOf(ctx).request(), Body: req, Topics: len(topics), OnlyOwners: onlyOwners}
+	cluster := c.route.Metadata(query, func(leaders Leaders) (replicas []wire.Broker) {
+		resp.shared = leaders.SameForAll()
+		seen := map[int32]bool{}
+		for i := range topics {
+			found := &topics[i]
+			resp.topics[i] = listedTopic{foundTopic: found, operations: found.operations(ctx, req.IncludeTopicAuthorizedOperations)}
+			if found.topic == nil {
+				continue
+			}
+			list := s.partitionList(partitionListKey{found.topic, wire.MetadataLayout(req.Version), onlyOwners}, req.IsFlexible())
+			resp.topics[i].partitions = list.encodedFor(leaders)
+			for _, broker := range list.brokers {
+				if !seen[broker.ID] {
+					seen[broker.ID], replicas = true, append(replicas, broker)
+				}
 			}
 		}
+		return replicas
+	})
+
+	resp.ClusterID, resp.ControllerID = new(s.backend.ClusterID()), cluster.Controller
+	resp.AuthorizedOperations = authorizedOperations(ctx, req.IncludeClusterAuthorizedOperations, auth.Cluster)
+	for _, broker := range cluster.Brokers {
+		if !c.client.SeesRacks() {
+			broker.Zone = ""
+		}
+		resp.Brokers = append(resp.Brokers, kmsg.MetadataResponseBroker{NodeID: broker.ID, Host: broker.Host, Port: broker.Port, Rack: nullIfEmpty(broker.Zone)})
 	}
-	if own.picks != nil {
-		named = callOf(ctx).withoutShut(named, len(req.Topics))
-	}
-	named = slices.Concat(named, own.picked(), away.brokers())
-	if view.only != nil {
-		named = append(named, *view.only)
-	}
-	for _, broker := range slices.Concat(named, callOf(ctx).lingering(req, len(topics) == 0)) {
-		routes.list(broker)
+	if cluster.Rebootstrap {
+		resp.ErrorCode = kerr.RebootstrapRequired.Code // a client that is set not to do that reads the rest
 	}
 	if len(req.Topics) > 0 {
-		callOf(ctx).noteNamed(named)
+		callOf(ctx).noteNamed(cluster.Named)
 	}
-	if callOf(ctx).asksAnyBroker(len(req.Topics)) {
-		unannounced = append(unannounced, callOf(ctx).keptAliases()...)
+	if cluster.Close {
+		c.Finish()
+	} else if cluster.CloseUnusedAfter > 0 {
+		time.AfterFunc(cluster.CloseUnusedAfter, c.finishIfUnused)
 	}
-	for _, broker := range slices.Concat(unannounced, connOf(ctx).sendOff()) {
-		routes.list(broker)
-	}
-	resp.AuthorizedOperations = authorizedOperations(ctx, req.IncludeClusterAuthorizedOperations, auth.Cluster)
-	if s.firstListed.Load() == nil {
-		s.firstListed.CompareAndSwap(nil, new(routes.brokers))
-	}
-	for _, broker := range view.wide.listed(routes.brokers) {
-		rack := nullIfEmpty(connOf(ctx).routeRack(broker))
-		resp.Brokers = append(resp.Brokers, kmsg.MetadataResponseBroker{NodeID: broker.ID, Host: broker.Host, Port: broker.Port, Rack: rack})
-	}
-	resp.Brokers = append(resp.Brokers, callOf(ctx).bootstrapBrokers(req)...)
 	return resp
 }
 
-const (
-	// newsTime is about how long a node's death takes to reach all others.
-	newsTime = 150 * time.Millisecond
-)
-
-// awaitNews holds an answer that the client will have to live with. It asks the moment that a connection breaks, which is
-// before this node knows why. One that is starting, or that asks often, is not kept waiting.
-func (c *conn) awaitNews(ctx context.Context) {
-	if !c.gets(compat.AwaitNews) || !c.discovered.Load() {
-		return
+func (c *conn) finishIfUnused() {
+	if c.visit.Load() == notServed {
+		c.Finish()
 	}
-	now := c.server.now()
-	if last := instant(c.askedAt.Swap(int64(now))); last == 0 || now-last >= timing.MetadataGap {
-		select {
-		case <-time.After(newsTime):
-		case <-ctx.Done():
-		}
-	}
-}
-
-// onlyWrites is true of a client that has no use for a node that only serves readers, and that
-// would lose time by being sent to one. Java and librdkafka keep producers and consumers apart,
-// and ask for Metadata on the connections that they append on.
-func (c *conn) onlyWrites() bool { return c.gets(compat.OwnersForWriters) && c.produced.Load() }
-
-// mayBeAiokafka is true of few others. It does not name its software, and nor do KafkaJS and kafka-go, which send later versions.
-func (c *call) mayBeAiokafka(req *kmsg.MetadataRequest) bool {
-	return c.conn.inNoRow() && c.conn.unnamed.Load() && c.clientID != "" && req.Version <= aiokafkaMetadataVersion
-}
-
-// keepsNoLeader is true of a client that may never ask about the topic again, if it is told that a partition has none. A producer's requests create topics.
-// A marooned node does not stand in, or its clients would come straight back to it.
-func (c *conn) keepsNoLeader(req *kmsg.MetadataRequest) bool {
-	return c.gets(compat.StandInForReaders) && !req.AllowAutoTopicCreation && len(c.server.snapshot.Load().elsewhere) == 0
-}
-
-// standInsFor chooses alike at every node, or each reply would move all of a consumer's partitions. There are several,
-// so that it goes on fetching from a living node if one freezes.
-func (s *Server) standInsFor(client Client, listed []wire.Broker) []wire.Broker {
-	const most = 3
-	r, silent := s.snapshot.Load(), s.backend.Nodes().Silent // the snapshot lags, and forgets
-	present := slices.DeleteFunc(slices.Clone(listed), func(b wire.Broker) bool { return r.absenceOf(b.ID) != nil || slices.Contains(silent, b.ID) })
-	if len(present) == 0 {
-		return []wire.Broker{s.backend.Self()} // which this client has reached
-	}
-	slices.SortFunc(present, func(a, b wire.Broker) int {
-		return cmp.Compare(format.Mix(client.Key, a.ID), format.Mix(client.Key, b.ID))
-	})
-	return present[:min(len(present), most)]
 }
 
 func nameOrID(name *string, id [16]byte) wire.TopicRef {
@@ -313,7 +238,7 @@ func (v *routeView) partition(topic *catalog.Topic, index int32) kmsg.MetadataRe
 	}
 	p := kmsg.MetadataResponseTopicPartition{Partition: index, Leader: -1, LeaderEpoch: leaderEpoch}
 	if !ok {
-		self := v.list(v.routes.Self()) // see racks.go
+		self := v.list(v.routes.Self()) // see [Conn.SeesRacks]
 		p.ErrorCode, p.Replicas, p.ISR = kerr.LeaderNotAvailable.Code, self, self
 		return p
 	}
@@ -325,4 +250,17 @@ func (v *routeView) partition(topic *catalog.Topic, index int32) kmsg.MetadataRe
 	}
 	p.Leader, p.Replicas, p.ISR = owner.ID, replicas, replicas
 	return p
+}
+
+// awaitOwners holds a reply while a lane or partition changes hands, so that it can say where to
+// go. Replies leave in order, so it gives way as soon as a later one is ready: Java and librdkafka
+// ask for metadata on the connections that they append on, and a move affects few partitions.
+func awaitOwners(ctx context.Context) { holdReply(ctx, Routes.AwaitOwners) }
+
+// awaitServers is the same, but ends once readers have somewhere to go.
+func awaitServers(ctx context.Context) { holdReply(ctx, Routes.AwaitServers) }
+
+func holdReply(ctx context.Context, await func(Routes, context.Context)) {
+	c := connOf(ctx)
+	c.Hold(ctx, func(ctx context.Context) { await(c.server.backend, ctx) })
 }

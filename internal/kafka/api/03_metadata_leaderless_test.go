@@ -21,7 +21,7 @@ func TestAiokafkaIsNeverToldThatAPartitionHasNoLeader(t *testing.T) {
 	inVirtualTime(t, Config{}, func(t *testing.T, s *testServer) {
 		s.fake.change(func() { s.fake.ownerless = map[format.Partition]bool{events(0): true} })
 		for software, leader := range map[string]int32{"": s.fake.self.ID, "librdkafka": -1, "another": -1} {
-			p := ask[*kmsg.MetadataResponse](s.dialAs(software, "2.0.2"), metadataAt(aiokafkaMetadataVersion, "events")).Topics[0].Partitions[0]
+			p := ask[*kmsg.MetadataResponse](s.dialAs(software, "2.0.2"), metadataAt(AiokafkaMetadataVersion, "events")).Topics[0].Partitions[0]
 			if p.Leader != leader || leader >= 0 && (p.ErrorCode != 0 || !slices.Contains(p.Replicas, leader)) {
 				t.Errorf("%q is told %+v", software, p)
 			}
@@ -33,7 +33,7 @@ func TestAiokafkaIsNeverToldThatAPartitionHasNoLeader(t *testing.T) {
 func TestAiokafkaKeepsTheLeadersOfATopicThatANodeHasNotHeardOf(t *testing.T) {
 	inVirtualTime(t, Config{}, func(t *testing.T, s *testServer) {
 		s.fake.change(func() { s.fake.storeDown = true })
-		if topic := ask[*kmsg.MetadataResponse](s.dialAs("", ""), metadataAt(aiokafkaMetadataVersion, "new")).Topics[0]; topic.ErrorCode != 0 {
+		if topic := ask[*kmsg.MetadataResponse](s.dialAs("", ""), metadataAt(AiokafkaMetadataVersion, "new")).Topics[0]; topic.ErrorCode != 0 {
 			expectCode(t, "the topic", topic.ErrorCode, kerr.LeaderNotAvailable)
 			known.Shows(t, "aiokafka-gap", "it is told of no partition")
 		}
@@ -100,7 +100,7 @@ func TestAStandInIsNoNodeThatClientsShouldAvoidUnlessItHasBeenAskedAndAllAre(t *
 		s.fake.change(func() { s.fake.idle = []wire.Broker{{ID: 2}, {ID: 3}} })
 		time.Sleep(time.Second)
 		s.fake.change(func() { s.fake.silent = []int32{2} })
-		time.Sleep(absenceMemory + time.Minute)
+		time.Sleep(AbsenceMemory + time.Minute)
 		if leaders := s.standIns("2.16.1"); slices.Contains(leaders, 2) || slices.Contains(leaders, -1) {
 			t.Errorf("node 2 has long been silent, and the leaders are %v", leaders)
 		}

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"driftlog/internal/catalog"
@@ -33,99 +32,17 @@ type partitionList struct {
 	routes   []PartitionRoute
 }
 
-// A PartitionRoute is one partition of a list, before any client's map is applied.
-type PartitionRoute struct {
-	Lane format.LaneID
-	// Placed says that the lane is known, and served that replicas begins with a Leader or a Server.
-	Placed, Served bool
-	LeaderEpoch    int32
-	Replicas       []int32
-}
-
-// A clientView is how partitions are shown to one client, by whichever API it asks.
-type clientView struct {
-	picks Map         // nil if it is sent to the owners
-	away  *deflection // may be nil
-	// brokers are some that the reply lists, in the order of their ids.
-	brokers []wire.Broker
-	wide    wideMap
-	// only leads every partition, unless it is nil.
-	only *wire.Broker
-	// standIns take turns to lead the partitions that no node does.
-	standIns []wire.Broker
-}
-
-func (c *call) picture() clientView {
-	return clientView{picks: c.clientMap().picks, brokers: c.conn.server.backend.Brokers()}
-}
-
-func (v clientView) sameForAll() bool {
-	return v.picks == nil && v.away == nil && v.wide.nodes == nil && v.only == nil && len(v.standIns) == 0
-}
-
-// show fills in a partition of a list, and uses its slices again.
-func (v clientView) show(p *kmsg.MetadataResponseTopicPartition, l *partitionList, index int32) {
-	route, picked := &l.routes[index], false
-	p.Partition, p.LeaderEpoch, p.ErrorCode = index, route.LeaderEpoch, 0
-	if v.only != nil {
-		p.Leader, picked = v.only.ID, true
-	} else if route.Placed && v.picks != nil {
-		p.Leader, picked = v.picks.Pick(route.Lane, format.Partition{Topic: l.topic.ID, Index: index})
-	}
-	if !picked && !route.Served && v.away != nil { // kafka-go does not retry an append that has no leader
-		p.Leader, picked = v.away.self, true
-	}
-	switch p.ISR = append(p.ISR[:0], route.Replicas...); {
-	case !picked && route.Served:
-		p.Leader = p.ISR[0]
-	case !picked && len(v.standIns) > 0:
-		p.Leader = v.standIns[(uint64(l.topic.ID)+uint64(index))%uint64(len(v.standIns))].ID
-		p.ISR = append(p.ISR[:0], p.Leader)
-	case !picked:
-		p.Leader, p.ErrorCode, p.Replicas = -1, kerr.LeaderNotAvailable.Code, append(p.Replicas[:0], p.ISR...)
-		return
-	case !route.Served:
-		p.ISR = append(p.ISR[:0], p.Leader)
-	}
-	if route.Placed && v.only == nil {
-		p.Leader = v.away.leader(p.Leader, route.Lane, index)
-	}
-	if !slices.Contains(p.ISR, p.Leader) {
-		p.ISR = append(p.ISR, p.Leader)
-	} else if len(p.ISR) == 1 && (v.picks != nil || v.only != nil) {
-		p.ISR = v.withSecond(p.ISR)
-	}
-	p.Replicas = append(p.Replicas[:0], p.Leader)
-	for _, id := range p.ISR {
-		if id != p.Leader {
-			p.Replicas = append(p.Replicas, id)
-		}
-	}
-}
-
-// withSecond gives a partition that its owner leads as many replicas as one that a member leads. Any node would serve it.
-func (v clientView) withSecond(only []int32) []int32 {
-	for _, broker := range v.brokers {
-		if broker.ID != only[0] {
-			return append(only, broker.ID)
-		}
-	}
-	return only
-}
-
 // encodedFor returns the shared bytes if it can.
-func (l partitionList) encodedFor(v clientView) []byte {
-	if v.sameForAll() {
+func (l partitionList) encodedFor(v Leaders) []byte {
+	if v.SameForAll() {
 		return l.encoded
 	}
 	const memberBytes = 8 // as a replica, and in sync
 	e := wire.Encoder{Buf: make([]byte, 0, len(l.encoded)+memberBytes*len(l.routes)), Flexible: l.flexible}
 	e.Length(len(l.routes))
 	var p kmsg.MetadataResponseTopicPartition
-	ids := v.wide.dealer(l.topic.ID)
 	for index := range int32(len(l.routes)) {
-		v.show(&p, &l, index)
-		ids.deal(&p)
+		v.Show(&p, format.Partition{Topic: l.topic.ID, Index: index}, &l.routes[index])
 		e.MetadataPartition(&p, l.version)
 	}
 	return e.Buf
@@ -146,9 +63,9 @@ type partitionListKey struct {
 }
 
 // shown is for the APIs that describe a few partitions at a time.
-func (s *Server) shown(v clientView, topic *catalog.Topic, index int32) (p kmsg.MetadataResponseTopicPartition) {
+func (s *Server) shown(v Leaders, topic *catalog.Topic, index int32) (p kmsg.MetadataResponseTopicPartition) {
 	list := s.partitionList(partitionListKey{topic: topic, version: wire.MetadataLayout(math.MaxInt16)}, true)
-	v.show(&p, &list, index)
+	v.Show(&p, format.Partition{Topic: topic.ID, Index: index}, &list.routes[index])
 	return p
 }
 

@@ -43,7 +43,7 @@ func (s *Server) offsetCommit(c *call, req *kmsg.OffsetCommitRequest) {
 			p, code := finder.partition(ref, asked.Partition)
 			outcomes[i].Partition, outcomes[i].ErrorCode = asked.Partition, groupTopicCode(code)
 			if asked.LeaderEpoch > NoLeaderEpoch && req.Version >= commitEpochVersion {
-				c.conn.ownEpochs.Store(true)
+				c.conn.client.NoteCommittedEpoch()
 			}
 			if code == 0 {
 				codes = append(codes, &outcomes[i].ErrorCode)
@@ -57,7 +57,7 @@ func (s *Server) offsetCommit(c *call, req *kmsg.OffsetCommitRequest) {
 
 	// This is within what the request was admitted with.
 	c.RaiseCharge(c.Charged() + footprintOf(req).bytes() + len(commit.Commits)*(commitBytes+len(req.Group)))
-	version, permit, unnamed := req.Version, c.permit, c.conn.unnamed.Load()
+	version, permit, rejoins := req.Version, c.permit, c.conn.client.RejoinsIfRedirected()
 	serial := c.conn.committing.begin(s.now())
 	pending := ifAllowed(c.caller(), auth.Read, req.Group, c.groups().Commit, commit)
 	replyWhenStored(s, c, pending, func(errs []error, err error) kmsg.Response {
@@ -67,10 +67,10 @@ func (s *Server) offsetCommit(c *call, req *kmsg.OffsetCommitRequest) {
 		if errors.Is(err, kerr.GroupIDNotFound) && version < groupNotFoundVersion {
 			err = kerr.IllegalGeneration
 		}
-		if errors.Is(err, kerr.NotCoordinator) && unnamed && permit.Check() != nil {
-			err = kerr.CoordinatorLoadInProgress // or KafkaJS would give up its partitions over a pause
+		if errors.Is(err, kerr.NotCoordinator) && rejoins && permit.Check() != nil {
+			err = kerr.CoordinatorLoadInProgress // or it would give up its partitions over a pause
 		}
-		err = c.conn.staying(err)
+		err = c.conn.coordinatorError(err)
 		for i, code := range codes {
 			if *code = GroupCode(err); err == nil {
 				*code = GroupCode(errs[i])

@@ -14,7 +14,6 @@ import (
 	"driftlog/internal/coordinator/group"
 	"driftlog/internal/coordinator/shard"
 	"driftlog/internal/format"
-	"driftlog/internal/kafka/compat"
 	"driftlog/internal/kafka/wire"
 )
 
@@ -23,11 +22,7 @@ const (
 	// aiokafka speaks up to this one, and yet reads only the partitions' errors. It takes a partition
 	// that is left out to have no commit, and so repeats or skips events.
 	lastPartitionErrorVersion = 3
-	unstableVersion           = 7
 	manyGroupsVersion         = 8
-
-	// storedOffset is librdkafka's word for "ask the coordinator".
-	storedOffset = -1000
 )
 
 type (
@@ -76,34 +71,25 @@ func (s *Server) offsetFetch(ctx context.Context, req *kmsg.OffsetFetchRequest) 
 	groups, byID := askedGroups(req), req.Version >= commitsByIDVersion
 	c := connOf(ctx)
 	serial := c.committing.begin(s.now())
-	c.offsetFetches.begin(s.now())
+	c.client.BeginOffsetFetch(s.now())
 	commits, errs := s.fetchCommits(ctx, groups, byID, req.RequireStable)
-	c.offsetFetches.end(s.now(), slices.ContainsFunc(errs, func(err error) bool { return kerr.IsRetriable(kerr.ErrorForCode(GroupCode(err))) }))
-	if len(groups) == 1 && slices.ContainsFunc(commits[0], func(commit group.Commit) bool { return commit.Unstable }) {
-		c.offsetFetches.noteUnstable(s.now())
-	}
+	refused := slices.ContainsFunc(errs, func(err error) bool { return kerr.IsRetriable(kerr.ErrorForCode(GroupCode(err))) })
+	unstable := len(groups) == 1 && slices.ContainsFunc(commits[0], func(commit group.Commit) bool { return commit.Unstable })
+	c.client.EndOffsetFetch(s.now(), refused, unstable)
 	// Sarama and aiokafka ask about one partition after another as they start. A monitor may too, and is in no hurry.
-	if c.committing.end(); serial && c.member.Load() && len(groups) == 1 && errs[0] == nil {
+	if c.committing.end(); serial && c.client.IsMember() && len(groups) == 1 && errs[0] == nil {
 		s.hurry(groups[0].Group)
 	}
 	return func() kmsg.Response {
 		outcomes := make([]kmsg.OffsetFetchResponseGroup, len(groups))
 		for i, asked := range groups {
-			outcomes[i] = kmsg.OffsetFetchResponseGroup{Group: asked.Group, ErrorCode: connOf(ctx).repeatingCode(compat.RepeatOffsetFetch, errs[i])}
+			outcomes[i] = kmsg.OffsetFetchResponseGroup{Group: asked.Group, ErrorCode: c.client.OffsetFetchCode(errs[i])}
 			if errs[i] == nil && asked.Topics == nil {
 				outcomes[i].Topics = s.allCommits(callerOf(ctx), commits[i])
 			} else if errs[i] == nil {
 				outcomes[i].Topics = s.askedCommits(callerOf(ctx), asked, byID, commits[i])
 			}
-			if asked.MemberID != nil && asked.MemberEpoch >= 0 && kerr.IsRetriable(kerr.ErrorForCode(outcomes[i].ErrorCode)) {
-				s.refusedGroups.add(asked.Group)
-			}
-			if req.Version >= unstableVersion && c.gets(compat.RepeatOffsetFetch) {
-				askAgain(&outcomes[i], asked)
-			}
-			if asked.Topics != nil && connOf(ctx).hidesCommittedEpochs(req.RequireStable) {
-				hideEpochs(outcomes[i].Topics)
-			}
+			c.client.AmendCommits(req, asked, &outcomes[i])
 		}
 		if req.Version < manyGroupsVersion {
 			return singleGroupResponse(req, outcomes[0])
@@ -133,36 +119,6 @@ func (s *Server) fetchCommits(ctx context.Context, groups []askedGroup, byID, st
 		errs[i] = cmp.Or(errs[i], refreshErr)
 	}
 	return commits, errs
-}
-
-// askAgain is for librdkafka, which repeats no request if its assignment has changed meanwhile. It then takes up only the partitions
-// that are called unstable, and starts them at the offset beside that error, where -1 would mean auto.offset.reset.
-// Any other partition of a failed request stays in its list of open questions, which holds up all later ones.
-func askAgain(outcome *kmsg.OffsetFetchResponseGroup, asked askedGroup) {
-	if code := outcome.ErrorCode; code == kerr.KafkaStorageError.Code || code == kerr.CoordinatorLoadInProgress.Code {
-		for _, topic := range asked.Topics {
-			unanswered := fetchedTopic{Topic: topic.Topic, TopicID: topic.TopicID}
-			for _, index := range topic.Partitions {
-				unanswered.Partitions = append(unanswered.Partitions, fetchedCommit(index, group.Commit{LeaderEpoch: NoLeaderEpoch, Unstable: true}))
-			}
-			outcome.Topics = append(outcome.Topics, unanswered)
-		}
-	}
-	for _, topic := range outcome.Topics {
-		for i, p := range topic.Partitions {
-			if p.ErrorCode == kerr.UnstableOffsetCommit.Code {
-				topic.Partitions[i].Offset = storedOffset
-			}
-		}
-	}
-}
-
-func hideEpochs(topics []fetchedTopic) {
-	for _, topic := range topics {
-		for i := range topic.Partitions {
-			topic.Partitions[i].LeaderEpoch = NoLeaderEpoch
-		}
-	}
 }
 
 func (s *Server) commitsRequest(asked askedGroup, byID, stable bool) group.FetchRequest {

@@ -26,7 +26,7 @@ func TestLibrdkafkaIsToldToAskAgainAboutEachPartitionOfAFailedOffsetFetch(t *tes
 	expectCode(t, 7, old.ErrorCode, kerr.KafkaStorageError)
 	expectCode(t, 9, recent.ErrorCode, kerr.KafkaStorageError)
 	for _, p := range []fetchedPartition{fetchedPartition(old.Topics[0].Partitions[0]), recent.Topics[0].Partitions[0]} {
-		if p.ErrorCode != kerr.UnstableOffsetCommit.Code || p.Offset != storedOffset {
+		if p.ErrorCode != kerr.UnstableOffsetCommit.Code || p.Offset != StoredOffset {
 			t.Errorf("it would not ask again after %+v", p)
 		}
 	}

@@ -55,23 +55,10 @@ func TestLibrdkafkaIsToldOfNoAssignmentWhileItIsRefusedItsCommits(t *testing.T) 
 				t.Errorf("%s has its commits, and is not told", software)
 			}
 			m.askForCommits(true)
-			if time.Sleep(offsetFetchBackoff); !m.isToldItsAssignment(t) {
+			if time.Sleep(OffsetFetchBackoff); !m.isToldItsAssignment(t) {
 				t.Errorf("%s has stopped asking, and is not told", software)
 			}
 		})
-	}
-}
-
-func TestOnlyASlowOffsetFetchKeepsItsClientWaiting(t *testing.T) {
-	var f offsetFetches
-	const slow = instant(slowOffsetFetch)
-	f.begin(0)
-	f.begin(slow)
-	if f.keptWaiting(slow) || !f.keptWaiting(slow+1) {
-		t.Error("it does not go by the older of two")
-	}
-	if f.end(2*slow, false); f.keptWaiting(3 * slow) {
-		t.Error("a client that is being answered is kept waiting")
 	}
 }
 
@@ -114,12 +101,4 @@ func TestLibrdkafkaIsToldOfAChangeThoughEachHeartbeatComesOnANewConnection(t *te
 		}
 		t.Error("its group waits for it")
 	})
-}
-
-func TestATransactionMakesTheCoordinatorWaitButNotTheNode(t *testing.T) {
-	var f offsetFetches
-	f.noteUnstable(0)
-	if f.keptWaiting(1) || !f.mayBeRepeated(1) || f.mayBeRepeated(instant(offsetFetchBackoff)) {
-		t.Error("an unstable offset is not taken for a short wait at the coordinator alone")
-	}
 }

@@ -59,7 +59,7 @@ func TestFranzGoIsNotKeptWaitingForItsCoordinatorAfterADeath(t *testing.T) {
 		s.fake.change(func() { s.fake.stopping = true })
 		expectWait("at a node that cannot be a deputy", franzGo, true)
 		s.fake.change(func() { s.fake.stopping = false })
-		time.Sleep(lingerTime)
+		time.Sleep(LingerTime)
 		expectWait("long after", franzGo, true)
 		s.silence(otherBroker)
 		expectWait("after a freeze", franzGo, true)

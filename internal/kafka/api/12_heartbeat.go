@@ -10,7 +10,6 @@ import (
 
 	"driftlog/internal/auth"
 	"driftlog/internal/coordinator/group"
-	"driftlog/internal/kafka/compat"
 )
 
 // maxHeartbeatDelay is how long other requests may count as a group member's heartbeats.
@@ -23,22 +22,22 @@ type acceptedHeartbeat struct {
 
 func (s *Server) heartbeat(c *call, req *kmsg.HeartbeatRequest) {
 	c.noteMember()
-	reconnected := !c.conn.member.Swap(true)
-	if c.sendsHome(req.Group) {
-		c.reply(&kmsg.HeartbeatResponse{ErrorCode: c.conn.repeatingCode(compat.RepeatHeartbeat, kerr.NotCoordinator)})
+	reconnected := c.conn.client.NoteMember()
+	if c.redirectsMember(req.Group) {
+		c.reply(&kmsg.HeartbeatResponse{ErrorCode: c.conn.client.HeartbeatCode(kerr.NotCoordinator)})
 		return
 	}
 	beat := group.HeartbeatRequest{
-		Group: req.Group, From: identity(req.MemberID, req.InstanceID, req.Generation), SlowToSettle: c.conn.gets(compat.SlowRevocation),
+		Group: req.Group, From: identity(req.MemberID, req.InstanceID, req.Generation), SlowToSettle: c.conn.client.SlowToSettle(),
 	}
 	once := beat // what is true only now is not for [asHeartbeat] to repeat
-	once.AwaitsCommits = reconnected || c.conn.offsetFetches.mayBeRepeated(s.now())
+	once.AwaitsCommits = reconnected || c.conn.client.AwaitsCommits(s.now())
 	pending := ifAllowed(c.caller(), auth.Read, req.Group, c.groups().Heartbeat, once)
 	replyWhenStored(s, c, pending, func(_ struct{}, err error) kmsg.Response {
 		if err == nil {
 			c.conn.lastHeartbeat.Store(&acceptedHeartbeat{beat, s.now()})
 		}
-		return &kmsg.HeartbeatResponse{ErrorCode: c.conn.repeatingCode(compat.RepeatHeartbeat, c.conn.staying(err))}
+		return &kmsg.HeartbeatResponse{ErrorCode: c.conn.client.HeartbeatCode(c.conn.coordinatorError(err))}
 	})
 }
 

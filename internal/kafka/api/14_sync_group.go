@@ -9,7 +9,6 @@ import (
 
 	"driftlog/internal/auth"
 	"driftlog/internal/coordinator/group"
-	"driftlog/internal/kafka/compat"
 )
 
 func (s *Server) weighSync(_ *call, req *kmsg.SyncGroupRequest) int {
@@ -17,12 +16,12 @@ func (s *Server) weighSync(_ *call, req *kmsg.SyncGroupRequest) int {
 }
 
 func (s *Server) syncGroup(c *call, req *kmsg.SyncGroupRequest) {
-	c.conn.member.Store(true)
+	c.conn.client.NoteMember()
 	sync := group.SyncRequest{
 		Group: req.Group, From: identity(req.MemberID, req.InstanceID, req.Generation),
 		ProtocolType: orEmpty(req.ProtocolType), Protocol: orEmpty(req.Protocol),
 		Assignments:  make(map[string][]byte, len(req.GroupAssignment)),
-		SlowToSettle: c.conn.gets(compat.SlowRevocation),
+		SlowToSettle: c.conn.client.SlowToSettle(),
 	}
 	for _, assigned := range req.GroupAssignment {
 		sync.Assignments[assigned.MemberID] = bytes.Clone(assigned.MemberAssignment) // as in joinGroup

@@ -10,7 +10,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"time"
 
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
@@ -92,8 +91,8 @@ func (s *Server) saslAuthenticate(c *call, req *kmsg.SASLAuthenticateRequest) {
 	case err != nil:
 		// Clients give up on any error code here, but try again after a closed connection.
 		conn.Drop("too many logins")
-	default:
-		c.leaveWordOfGreeter()
+	case c.caller() != nil:
+		c.request().NoteLogin()
 	}
 	c.reply(resp)
 	if err != nil && conn.caller.Load() == nil {
@@ -143,20 +142,4 @@ func (c *call) stepBareLogin() {
 		c.EndReply(append(c.BeginReply(), reply...), nil)
 	}
 	c.Answer()
-}
-
-// CheckDeadlines ends the connection of a client that is too slow to log in, whose session is over, or that has gone elsewhere.
-// It also charges for the things that a connection remembers more of as it goes.
-func (c *conn) CheckDeadlines(now instant) {
-	c.SetStateBytes(c.gaps.bytes() + c.runs.bytes() + c.caller.Load().Bytes())
-	switch session := c.caller.Load(); {
-	case session == nil && now-c.accepted > auth.LoginTimeout:
-		c.Drop("not authenticated in time")
-	case session != nil && session.Ended(time.Now()):
-		c.Drop("credential revoked or expired")
-	case c.isForsaken():
-		c.Reset("this node is cut off")
-	case c.isStale():
-		c.Reset("silent since this node was cut off")
-	}
 }

@@ -3,6 +3,8 @@
 package api
 
 import (
+	"time"
+
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
 
@@ -15,15 +17,13 @@ func (s *Server) apiVersions(c *call, req *kmsg.ApiVersionsRequest) {
 		c.version, resp.ErrorCode = 0, kerr.UnsupportedVersion.Code
 	} else {
 		resp.ErrorCode = s.checkIdentity(req)
-		c.conn.unnamed.Store(req.ClientSoftwareName == "")
-		c.conn.greeting.Store(int32(c.version) + 1)
-		c.conn.discovered.Store(req.ClusterID != nil)
-		c.conn.workarounds.Store(uint64(s.recognizer.Recognize(req.ClientSoftwareName, req.ClientSoftwareVersion)))
-		c.rememberGreeter()
+		if c.request().Recognize(req); c.caller() != nil {
+			c.request().NoteLogin()
+		}
 		c.conn.wakeAgain()
-		resp.ThrottleMillis = int32(s.hush.greet(c).Milliseconds())
+		resp.ThrottleMillis = int32(c.conn.pause.Greet(c.request()).Milliseconds())
 	}
-	c.greeted(req.ClientSoftwareName)
+	c.request().Greeted(req.ClientSoftwareName, time.Now())
 	c.conn.dateByGreeting()
 	resp.ApiKeys = s.apiKeys
 	if s.config.WriteVersion != nil {

@@ -31,7 +31,7 @@ func (s *Server) initProducerID(ctx context.Context, req *kmsg.InitProducerIDReq
 		resp.ErrorCode = kerr.CoordinatorLoadInProgress.Code
 		return resp
 	}
-	resp.ProducerID, resp.ProducerEpoch = id, callOf(ctx).firstEpoch()
+	resp.ProducerID, resp.ProducerEpoch = id, callOf(ctx).request().FirstProducerEpoch()
 	return resp
 }
 

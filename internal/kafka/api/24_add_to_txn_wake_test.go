@@ -14,7 +14,7 @@ import (
 
 // staysOpen waits for longer than any alarm.
 func (c *rawClient) staysOpen() bool {
-	c.SetReadDeadline(time.Now().Add(silencePatience * 3 / 2))
+	c.SetReadDeadline(time.Now().Add(SilencePatience * 3 / 2))
 	_, err := c.Read(make([]byte, 1))
 	return errors.Is(err, os.ErrDeadlineExceeded)
 }
@@ -92,7 +92,7 @@ func TestASilentConnectionIsClosedIfANodeHasJustGoneAndATransactionIsOpen(t *tes
 			if closed := !s.dialAs("librdkafka", "2.16.0").staysOpen(); closed != (test.gone && test.open) {
 				t.Errorf("%+v: closed %v", test, closed)
 			}
-			time.Sleep(wakingTime)
+			time.Sleep(WakingTime)
 			if !s.dialAs("librdkafka", "2.16.0").staysOpen() {
 				t.Errorf("%+v: connections are closed for too long", test)
 			}

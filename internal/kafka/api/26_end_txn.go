@@ -5,7 +5,6 @@ package api
 import (
 	"context"
 	"errors"
-	"strings"
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kerr"
@@ -14,21 +13,14 @@ import (
 	"driftlog/internal/auth"
 	"driftlog/internal/coordinator/shard"
 	"driftlog/internal/coordinator/transaction"
-	"driftlog/internal/kafka/compat"
 	"driftlog/internal/timing"
 )
-
-// codeAskForEpoch is how librdkafka is told that its abort is done. It asks for its next epoch, and then reports success.
-// In the same epoch it could not go on: an abort frees the sequences of batches that may be stored, and skips those of requests that it has not sent.
-// A node sees neither, so this is for every abort. It only ever replaces a success, so nothing rests on the client's asking.
-var codeAskForEpoch = kerr.UnknownProducerID.Code
 
 func (s *Server) endTxn(c *call, req *kmsg.EndTxnRequest) {
 	end := transaction.EndRequest{
 		ID: req.TransactionalID, From: transaction.Epoch{ProducerID: req.ProducerID, Number: req.ProducerEpoch},
 		Commit: req.Commit, OwnEpoch: req.Version >= ownEpochVersion,
-		// Some releases of Sarama look the same, and do repeat it. So this takes the name too, which is KafkaJS's default.
-		SentOnce: c.mayBeKafkaJS() && strings.Contains(strings.ToLower(c.clientID), "kafkajs"),
+		SentOnce: c.request().SentOnce(),
 	}
 	c.showConnection()
 	c.RaiseCharge(c.Charged() + footprintOf(req).bytes())
@@ -45,10 +37,13 @@ func (s *Server) endTxn(c *call, req *kmsg.EndTxnRequest) {
 	}
 	caller := c.caller()
 	attempt := func() shard.Pending[transaction.Epoch] { return ifAllowedID(caller, auth.Write, end.ID, ask, end) }
-	needsEpoch := !end.Commit && !end.OwnEpoch && c.conn.gets(compat.EpochAfterAbort)
+	var success int16
+	if !end.Commit && !end.OwnEpoch {
+		success = c.conn.client.AbortedCode()
+	}
 	respond := func(next transaction.Epoch, err error) kmsg.Response {
-		if err == nil && needsEpoch {
-			return &kmsg.EndTxnResponse{ErrorCode: codeAskForEpoch}
+		if err == nil && success != 0 {
+			return &kmsg.EndTxnResponse{ErrorCode: success}
 		}
 		if err != nil {
 			next = transaction.NoEpoch

@@ -56,7 +56,7 @@ func (s *Server) txnOffsetCommit(c *call, req *kmsg.TxnOffsetCommitRequest) {
 		c.showConnection()
 		pending = c.groups().Pend(pend)
 	}
-	staysOpen := c.mayBeKafkaJS()
+	staysOpen := c.request().NeedsItsConnection()
 	replyWhenStored(s, c, pending, func(errs []error, err error) kmsg.Response {
 		if staysOpen {
 			err = c.conn.renew(err)

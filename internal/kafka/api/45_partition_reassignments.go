@@ -34,7 +34,7 @@ func (s *Server) alterPartitionReassignments(ctx context.Context, req *kmsg.Alte
 	if resp.ErrorCode, resp.ErrorMessage = adminOutcome(denied); denied != nil {
 		return resp
 	}
-	view := callOf(ctx).picture()
+	view := connOf(ctx).route.Leaders(callOf(ctx).request())
 	for _, asked := range req.Topics {
 		topic := kmsg.AlterPartitionAssignmentsResponseTopic{Topic: asked.Topic}
 		for _, partition := range asked.Partitions {
@@ -48,7 +48,7 @@ func (s *Server) alterPartitionReassignments(ctx context.Context, req *kmsg.Alte
 }
 
 // reassign accepts the replicas that DescribeTopicPartitions gives this client, since those need no change.
-func (s *Server) reassign(finder *topicFinder, view clientView, name string, asked kmsg.AlterPartitionAssignmentsRequestTopicPartition) error {
+func (s *Server) reassign(finder *topicFinder, view Leaders, name string, asked kmsg.AlterPartitionAssignmentsRequestTopicPartition) error {
 	switch topic, code := finder.topicWith(wire.TopicRef{Name: name}, asked.Partition); {
 	case topic == nil:
 		return topicError(code)

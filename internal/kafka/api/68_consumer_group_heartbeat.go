@@ -10,7 +10,6 @@ import (
 
 	"driftlog/internal/auth"
 	"driftlog/internal/coordinator/group"
-	"driftlog/internal/kafka/compat"
 )
 
 // weighStanding lets a heartbeat that says nothing new go ahead. That brings an assignment only until its member has it.
@@ -23,11 +22,11 @@ func (s *Server) weighStanding(_ *call, req *kmsg.ConsumerGroupHeartbeatRequest)
 }
 
 func (s *Server) consumerGroupHeartbeat(c *call, req *kmsg.ConsumerGroupHeartbeatRequest) {
-	reconnected := !c.conn.member.Swap(true)
+	reconnected := c.conn.client.NoteMember()
 	if c.noteMember(); req.MemberEpoch < 0 {
 		raise(&s.config.Visits.quit)
 	}
-	if req.MemberEpoch > group.JoinEpoch && c.sendsHome(req.Group) {
+	if req.MemberEpoch > group.JoinEpoch && c.redirectsMember(req.Group) {
 		c.reply(standingResponse(group.Standing{}, kerr.NotCoordinator))
 		return
 	}
@@ -35,7 +34,7 @@ func (s *Server) consumerGroupHeartbeat(c *call, req *kmsg.ConsumerGroupHeartbea
 		Group:            req.Group,
 		From:             identity(req.MemberID, req.InstanceID, req.MemberEpoch),
 		Client:           c.client(),
-		SlowToSettle:     c.conn.gets(compat.SlowRevocation),
+		SlowToSettle:     c.conn.client.SlowToSettle(),
 		Rack:             orEmpty(req.RackID),
 		RebalanceTimeout: fromMillis(req.RebalanceTimeoutMillis),
 		Topics:           req.SubscribedTopicNames,
@@ -43,7 +42,7 @@ func (s *Server) consumerGroupHeartbeat(c *call, req *kmsg.ConsumerGroupHeartbea
 		Assignor:         orEmpty(req.ServerAssignor),
 	}
 	acknowledges := len(req.Topics) > 0 && req.RebalanceTimeoutMillis <= 0 // as it does just when it begins to ask
-	beat.AwaitsCommits = reconnected || acknowledges || c.conn.offsetFetches.mayBeRepeated(s.now())
+	beat.AwaitsCommits = reconnected || acknowledges || c.conn.client.AwaitsCommits(s.now())
 	if req.Topics != nil {
 		var owned []group.TopicPartition
 		for _, topic := range req.Topics {
@@ -59,10 +58,10 @@ func (s *Server) consumerGroupHeartbeat(c *call, req *kmsg.ConsumerGroupHeartbea
 		return
 	}
 	replyWhenStored(s, c, ifAllowed(caller, auth.Read, req.Group, c.groups().ConsumerHeartbeat, beat), func(standing group.Standing, err error) kmsg.Response {
-		resp := standingResponse(standing, c.conn.staying(err))
-		if resp.ErrorCode == 0 && c.conn.gets(compat.RepeatOffsetFetch) {
+		resp := standingResponse(standing, c.conn.coordinatorError(err))
+		if resp.ErrorCode == 0 && c.conn.client.NeedsSlowHeartbeats() {
 			resp.HeartbeatIntervalMillis = int32(group.PatientHeartbeatInterval.Milliseconds())
-			if c.conn.offsetFetches.keptWaiting(s.now()) {
+			if c.conn.client.WithholdsAssignment(s.now()) {
 				resp.Assignment = nil // every answer repeats it, until the member says that it has it
 			}
 		}

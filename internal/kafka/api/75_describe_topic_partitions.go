@@ -34,7 +34,7 @@ func (s *Server) describeTopicPartitions(ctx context.Context, req *kmsg.Describe
 	resp := kmsg.NewPtrDescribeTopicPartitionsResponse()
 	cursor := cmp.Or(req.Cursor, &kmsg.DescribeTopicPartitionsRequestCursor{})
 	room := min(max(req.ResponsePartitionLimit, 1), maxPagePartitions)
-	view := callOf(ctx).picture()
+	view := connOf(ctx).route.Leaders(callOf(ctx).request())
 	for _, found := range topics {
 		name, first := found.ref.Name, int32(0)
 		if name < cursor.Topic {
@@ -70,7 +70,7 @@ func (s *Server) topicsToDescribe(ctx context.Context, req *kmsg.DescribeTopicPa
 	return s.findTopics(ctx, refs)
 }
 
-func (s *Server) describePartitions(view clientView, found foundTopic, first, most int32) kmsg.DescribeTopicPartitionsResponseTopic {
+func (s *Server) describePartitions(view Leaders, found foundTopic, first, most int32) kmsg.DescribeTopicPartitionsResponseTopic {
 	t := kmsg.NewDescribeTopicPartitionsResponseTopic()
 	t.Topic, t.ErrorCode = &found.ref.Name, found.code
 	if found.topic != nil {

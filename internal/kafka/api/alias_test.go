@@ -11,7 +11,6 @@ import (
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"driftlog/internal/batch/batchtest"
-	"driftlog/internal/kafka/compat"
 	"driftlog/internal/kafka/wire"
 )
 
@@ -24,9 +23,9 @@ func (s *testServer) silence(brokers ...wire.Broker) {
 			s.fake.idle, s.fake.silent = nil, append(s.fake.silent, b.ID)
 		}
 	})
-	time.Sleep(silenceDelay / 2)
+	time.Sleep(SilenceDelay / 2)
 	s.fake.change(func() { s.fake.raises++ })
-	time.Sleep(rebootstrapDelay)
+	time.Sleep(RebootstrapDelay)
 }
 
 func idempotentEvent() []byte {
@@ -94,7 +93,7 @@ func TestOnlyANodeThatIsCutOffFromAllResetsItsProducers(t *testing.T) {
 					s.fake.idle, s.fake.silent = nil, append(s.fake.silent, b.ID)
 				}
 			})
-			if time.Sleep(silenceDelay / 2); test.heard {
+			if time.Sleep(SilenceDelay / 2); test.heard {
 				s.dialAs("kgo", "v1.22.4")
 			}
 			for c, want := range map[*rawClient]bool{producer: test.reset, consumer: false} {
@@ -123,7 +122,7 @@ func (c *rawClient) hintOf() (refused bool, hosts map[int32]string) {
 		hosts[b.NodeID] = b.Host
 	}
 	code := resp.Topics[0].Partitions[0].ErrorCode
-	return code != 0 && code != codeLoneAck, hosts
+	return code != 0 && code != CodeLoneAck, hosts
 }
 
 func TestAClientWhoseMapHasNotLedToASilentNodeSeesNothing(t *testing.T) {
@@ -144,7 +143,7 @@ func TestAClientWhoseMapHasNotLedToASilentNodeSeesNothing(t *testing.T) {
 }
 
 func TestAClientIsToldOfANodeThatLeftItsMapShortlyBeforeItFellSilent(t *testing.T) {
-	for before, want := range map[time.Duration]bool{mapMemory / 2: true, 2 * mapMemory: false} {
+	for before, want := range map[time.Duration]bool{MapMemory / 2: true, 2 * MapMemory: false} {
 		inVirtualTime(t, Config{IdleTimeout: time.Hour}, func(t *testing.T, s *testServer) {
 			c, third := s.dialAs("kgo", "v1.22.4"), wire.Broker{ID: 3}
 			s.fake.change(func() { s.fake.idle = []wire.Broker{otherBroker} })
@@ -152,9 +151,9 @@ func TestAClientIsToldOfANodeThatLeftItsMapShortlyBeforeItFellSilent(t *testing.
 			s.fake.change(func() { s.fake.idle, s.fake.spared = []wire.Broker{otherBroker, third}, []int32{otherBroker.ID} })
 			time.Sleep(before)
 			s.fake.change(func() { s.fake.idle, s.fake.silent = []wire.Broker{third}, []int32{otherBroker.ID} })
-			time.Sleep(silenceDelay)
+			time.Sleep(SilenceDelay)
 			s.fake.change(func() { s.fake.raises++ })
-			time.Sleep(silenceDelay)
+			time.Sleep(SilenceDelay)
 			if refused, _ := c.hintOf(); refused != want {
 				t.Errorf("%v later: refused %v", before, refused)
 			}
@@ -174,7 +173,7 @@ func TestEachFailureIsToldOnceItsLeaderEpochHasComeHoweverSoonAfterTheLast(t *te
 					s.fake.silent = append(slices.Clip(s.fake.silent), living[i].ID)
 				}
 			})
-			time.Sleep(silenceDelay + 2*ObserveInterval)
+			time.Sleep(SilenceDelay + 2*ObserveInterval)
 			if refused, _ := c.hintOf(); refused {
 				t.Errorf("failure %d: refused at the old leader epoch", i)
 			}
@@ -201,7 +200,7 @@ func TestANodeThatOnlyStallsLosesNoClient(t *testing.T) {
 					s.fake.idle, s.fake.silent = nil, []int32{otherBroker.ID}
 				}
 			})
-			time.Sleep(silenceDelay - 2*ObserveInterval)
+			time.Sleep(SilenceDelay - 2*ObserveInterval)
 			s.fake.change(func() { s.fake.raises++ })
 			if refused, _ := c.hintOf(); refused {
 				t.Error("it was refused")
@@ -223,7 +222,7 @@ func TestJavaIsToldOfASilentNodeUntilItIsToldToRebootstrap(t *testing.T) {
 			resp := ask[*kmsg.MetadataResponse](c, &kmsg.MetadataRequest{Version: 13})
 			if resp.ErrorCode == kerr.RebootstrapRequired.Code {
 				return
-			} else if len(resp.Brokers) != 2 || time.Since(began) > 2*rebootstrapDelay {
+			} else if len(resp.Brokers) != 2 || time.Since(began) > 2*RebootstrapDelay {
 				t.Fatalf("after %v it is told of %d nodes, and not to rebootstrap", time.Since(began), len(resp.Brokers))
 			}
 		}
@@ -255,7 +254,7 @@ func TestFranzGoIsNotGivenTheAddressOfAnOwnerThatClientsCannotReach(t *testing.T
 			if consumer, tool, other := listed("kgo", topic), listed("kgo"), listed("sarama", topic); consumer || !tool || !other {
 				t.Errorf("it is listed for a consumer: %v, with all topics: %v, for another client: %v", consumer, tool, other)
 			}
-			time.Sleep(lingerTime)
+			time.Sleep(LingerTime)
 		}
 		s.fake.change(func() { s.fake.idle, s.fake.silent, s.fake.shunned = []wire.Broker{otherBroker}, nil, nil })
 		if time.Sleep(2 * ObserveInterval); !listed("kgo", topic) {
@@ -275,7 +274,7 @@ func TestFranzGosMetadataKeepsAnAliasForAWhile(t *testing.T) {
 		if producer, tool, other := aliased("kgo", topic), aliased("kgo"), aliased("sarama", topic); !producer || tool || other {
 			t.Errorf("it is kept for a producer: %v, for a list of all topics: %v, for another client: %v", producer, tool, other)
 		}
-		if time.Sleep(lingerTime); aliased("kgo", topic) {
+		if time.Sleep(LingerTime); aliased("kgo", topic) {
 			t.Error("it is kept for good")
 		}
 	})
@@ -286,7 +285,7 @@ func TestOnlyTheConnectionThatJavaBootstrappedOnIsClosed(t *testing.T) {
 		inVirtualTime(t, Config{HealthyBootstrap: true}, func(t *testing.T, s *testServer) {
 			c := s.greet("apache-kafka-java", "4.4.0", discovered)
 			ask[*kmsg.MetadataResponse](c, &kmsg.MetadataRequest{Version: 13})
-			c.SetReadDeadline(time.Now().Add(2 * seedTime))
+			c.SetReadDeadline(time.Now().Add(2 * SeedTime))
 			if _, err := c.Read(make([]byte, 1)); errors.Is(err, os.ErrDeadlineExceeded) != discovered {
 				t.Errorf("discovered %v: %v", discovered, err)
 			}
@@ -296,17 +295,17 @@ func TestOnlyTheConnectionThatJavaBootstrappedOnIsClosed(t *testing.T) {
 
 func TestJavaStaysForAWhileAtANodeThatAnswersIfAnotherIsFrozen(t *testing.T) {
 	inVirtualTime(t, Config{}, func(t *testing.T, s *testServer) {
-		member := func(gets compat.Set) *conn {
-			c := &conn{server: s.Server}
-			c.workarounds.Store(uint64(gets))
-			return c
+		member := func(software string) *conn {
+			client := s.clients.Open(nil, time.Now(), s.now())
+			Request{Conn: client, Version: 3}.Recognize(&kmsg.ApiVersionsRequest{ClientSoftwareName: software, ClientSoftwareVersion: "4.4.0"})
+			return &conn{server: s.Server, route: s.steering.Open(client)}
 		}
-		stays := func(c *conn) bool { return c.staying(kerr.NotCoordinator) == kerr.CoordinatorLoadInProgress }
-		before := stays(member(compat.StayAtDeputy))
+		stays := func(c *conn) bool { return c.coordinatorError(kerr.NotCoordinator) == kerr.CoordinatorLoadInProgress }
+		before := stays(member("apache-kafka-java"))
 		s.silence(otherBroker)
-		java := member(compat.StayAtDeputy)
-		during, other := stays(java), stays(member(0))
-		if time.Sleep(stayPatience); before || !during || other || stays(java) {
+		java := member("apache-kafka-java")
+		during, other := stays(java), stays(member("other"))
+		if time.Sleep(StayPatience); before || !during || other || stays(java) {
 			t.Errorf("it stays before: %v, during: %v, and for good: %v; another client stays: %v", before, during, stays(java), other)
 		}
 	})
@@ -364,7 +363,7 @@ func TestALibrdkafkaProducersMetadataKeepsTheBrokersAtWhichItMayHaveRequests(t *
 			if p, n, c := hostFor(producer), hostFor(newConnection), hostFor(consumer); p != want || n != want || c != "" {
 				t.Errorf("frozen %v: it is at %q for a producer, %q on a new connection, and %q for a consumer", frozen, p, n, c)
 			}
-			if time.Sleep(lingerTime); hostFor(producer) != "" {
+			if time.Sleep(LingerTime); hostFor(producer) != "" {
 				t.Error("it is kept for good")
 			}
 		})

@@ -102,46 +102,6 @@ type Routes interface {
 	AwaitServers(ctx context.Context)
 }
 
-// Nodes is the cluster at one moment. It never changes.
-type Nodes struct {
-	Brokers []wire.Broker
-	// Silent are the ids of nodes that dropped out of Brokers without closing their connections, or that clients cannot reach.
-	// Shunned are those of them that have said so themselves.
-	Silent, Shunned []int32
-	// Crews has one for each lane that has partitions.
-	Crews []Crew
-	// LeaderEpoch is -1 for a partition that is not known.
-	LeaderEpoch func(format.Partition) int32
-	// StoreSilent says that the store is not answering this node, and Storeless that the node has given up its work for that.
-	StoreSilent, Storeless bool
-}
-
-// A Crew is the nodes that serve one lane's clients at one moment, by their ids. It is small, and may be kept for minutes.
-type Crew struct {
-	Lane format.LaneID
-	// Owner is -1 if there is none.
-	Owner   int32
-	Members []int32
-	// Crowding is how full the members are, and then the owner. Maps go by that too.
-	Crowding []uint8
-	// For are those that a client's map has.
-	For func(Client) []int32
-}
-
-// A Client is whom a Map is for. Key is a hash of its id and, as a rule, its address. Zone is empty unless it has named one.
-type Client struct {
-	Key  uint64
-	Zone string
-}
-
-// A Map is one client's node in each lane's crew. It is for one goroutine.
-type Map interface {
-	// Pick is false if the lane's owner has no members.
-	Pick(lane format.LaneID, p format.Partition) (broker int32, ok bool)
-	// Picked are all that Pick may have returned so far.
-	Picked() []wire.Broker
-}
-
 // Steering keeps a consumer that names a rack in that zone (KIP-392).
 type Steering interface {
 	// ZoneServers are the nodes to which a partition's readers may be steered.

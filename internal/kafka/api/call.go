@@ -90,6 +90,14 @@ func (c *call) count() {
 	c.api.requests.Inc()
 }
 
+// request is the call, for the packages that decide what its client is told.
+func (c *call) request() Request {
+	return Request{
+		Conn: c.conn.client, Key: c.api.key, Version: c.version, CorrelationID: c.correlationID, ClientID: c.clientID,
+		Began: c.Began(), Arrived: c.Arrived(),
+	}
+}
+
 func (c *call) flexible() bool { return c.version >= c.api.firstFlexible }
 
 // readHeader reads the request's header, and returns its body.
@@ -97,7 +105,7 @@ func (c *call) readHeader() (body []byte, err error) {
 	d := wire.Decoder{Rest: c.Frame()}
 	c.api, c.version = c.conn.server.apis[d.Int16()], d.Int16() // which Plan has checked
 	c.correlationID = d.Int32()
-	c.conn.origin.traits.Asked(c.correlationID)
+	c.conn.client.Asked(c.correlationID)
 	if clientID := d.NullableText(); string(clientID) != c.conn.clientID {
 		c.clientID = string(clientID)
 		if len(clientID) <= maxKeptClientIDBytes {

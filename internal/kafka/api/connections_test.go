@@ -92,16 +92,6 @@ func TestTLSProducersAreServedThoughTheirBuffersFillTheTabs(t *testing.T) {
 	}
 }
 
-func TestWhatAConnectionRemembersIsOnItsTab(t *testing.T) {
-	var g gaps
-	for i := range int32(maxGaps) {
-		g.refused(events(i), eventOf(10), 0, 1)
-	}
-	if g.forget(events(0)); g.bytes() < maxGaps*64 {
-		t.Errorf("%d gaps are charged %d bytes", maxGaps, g.bytes())
-	}
-}
-
 func TestTheQuietestConnectionGivesWayAtTheLimit(t *testing.T) {
 	inVirtualTime(t, Config{MaxConnections: 3}, func(t *testing.T, s *testServer) {
 		polling, quietest, quiet, poll := s.dial(), s.dial(), s.dial(), longPoll(0)

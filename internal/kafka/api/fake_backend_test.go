@@ -535,7 +535,7 @@ func (b *fakeBackend) ServesZone(zone string, _ format.Partition) bool { return 
 func (b *fakeBackend) Sent([]lane.Read) {}
 
 func (b *fakeBackend) WideNodes(client Client) []int32 {
-	if !slices.Contains(b.wide.Keys(), uint32(client.Key)) {
+	if !slices.Contains(b.wide.Keys(time.Now()), uint32(client.Key)) {
 		return nil
 	}
 	return []int32{b.Self().ID}

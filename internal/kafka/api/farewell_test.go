@@ -83,9 +83,9 @@ func (s *testServer) memberWithALateAlias(try int) *lateAlias {
 	}()
 	time.Sleep(time.Second)
 	s.fake.change(func() { s.fake.idle, s.fake.silent = []wire.Broker{otherBroker}, []int32{thirdBroker.ID} })
-	time.Sleep(silenceDelay / 2)
+	time.Sleep(SilenceDelay / 2)
 	s.fake.change(func() { s.fake.raises++ })
-	time.Sleep(raisePatience)
+	time.Sleep(RaisePatience)
 	s.fake.change(func() { s.fake.idle, s.fake.silent = []wire.Broker{otherBroker, thirdBroker}, nil })
 	time.Sleep(time.Second)
 	return m
@@ -142,7 +142,7 @@ func givesUpAtADeath(t *testing.T, after time.Duration) (gaveUp bool) {
 }
 
 func TestAFranzGoMemberOutlivesTheDeathOfACoordinatorThatWasAnAliasLongAgo(t *testing.T) {
-	if givesUpAtADeath(t, lingerTime) {
+	if givesUpAtADeath(t, LingerTime) {
 		t.Error("it gave up its session")
 	}
 }
@@ -186,7 +186,7 @@ func TestOnlyFranzGosClassicMembersDelayAStop(t *testing.T) {
 		}
 		ask[*kmsg.HeartbeatResponse](franz, heartbeat)
 		ask[*kmsg.HeartbeatResponse](franz, heartbeat)
-		if quick, slow := stays(0), stays(time.Second); quick != silenceDelay+refreshTime || slow != refreshTime {
+		if quick, slow := stays(0), stays(time.Second); quick != SilenceDelay+RefreshTime || slow != RefreshTime {
 			t.Errorf("it stays for %v after a quick hand-over, and %v after a slow one", quick, slow)
 		}
 		if franz.Close(); stays(0) != 0 {
@@ -196,13 +196,13 @@ func TestOnlyFranzGosClassicMembersDelayAStop(t *testing.T) {
 }
 
 func TestANodeThatIsNoCoordinatorDelaysItsStopWhileMembersMayListAnotherThatHasGone(t *testing.T) {
-	const farewell = silenceDelay + refreshTime
+	const farewell = SilenceDelay + RefreshTime
 	for name, test := range map[string]struct {
 		silent     []int32
 		ago, stays time.Duration
 	}{
 		"both at once":            {nil, 0, farewell},
-		"the other just before":   {nil, silenceDelay, farewell},
+		"the other just before":   {nil, SilenceDelay, farewell},
 		"the other long before":   {nil, farewell + 3*ObserveInterval, 0},
 		"the other is only quiet": {[]int32{thirdBroker.ID}, 0, 0},
 	} {

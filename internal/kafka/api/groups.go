@@ -2,8 +2,8 @@ package api
 
 import (
 	"context"
-	"errors"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kerr"
@@ -13,7 +13,6 @@ import (
 	"driftlog/internal/coordinator/deputy"
 	"driftlog/internal/coordinator/group"
 	"driftlog/internal/coordinator/shard"
-	"driftlog/internal/kafka/compat"
 )
 
 // groups is the coordinator, for as long as the call and its permit last.
@@ -24,69 +23,6 @@ func (c *call) shardOrigin() *deputy.Origin {
 		c.origin = &deputy.Origin{Permit: c.permit, Caller: c.caller(), Gone: c.conn.Ending()}
 	}
 	return c.origin
-}
-
-// sendsHome reports whether to refuse a heartbeat, so that its member finds the owner of its group. Served here for good, it would
-// lose its session to a freeze of this node, where after the owner's it is waited for. A member that comes back is served.
-func (c *call) sendsHome(name string) bool {
-	if c.conn.server.mayHaveFrozenNode() {
-		return false
-	}
-	owner, direct := c.conn.server.backend.Home(name)
-	known := c.conn.home != nil && *c.conn.home == owner.ID
-	if !known {
-		c.conn.home = new(owner.ID)
-	}
-	return direct && !known && c.caller().Allows(auth.Read, auth.Group(name))
-}
-
-// stayPatience outlasts a takeover. After that it may be this node that cannot reach the owner.
-const stayPatience = 5 * time.Second
-
-// mayHaveFrozenNode reports whether a member that looked for its coordinator might ask a node that will not answer, while
-// this one can serve it. A node that has just woken does not know yet.
-func (s *Server) mayHaveFrozenNode() bool {
-	r := s.snapshot.Load()
-	woke := time.Since(s.config.Pauses.WokeAt()) < stayPatience
-	return r.absenceOf(s.backend.Self().ID) == nil && (woke || r.at < r.uneasyUntil)
-}
-
-// staying takes the outcome of a heartbeat or a commit. If that would have Java look for its coordinator at a bad time,
-// Java is told to try again here. Any node serves any group, and nothing ends its wait for a frozen one.
-func (c *conn) staying(err error) error {
-	if code := GroupCode(err); code != kerr.NotCoordinator.Code && code != kerr.CoordinatorNotAvailable.Code {
-		c.failingSince.Store(0)
-		return err
-	}
-	now := c.server.now()
-	c.failingSince.CompareAndSwap(0, int64(now))
-	if c.gets(compat.StayAtDeputy) && now-instant(c.failingSince.Load()) < stayPatience && c.server.mayHaveFrozenNode() {
-		return kerr.CoordinatorLoadInProgress
-	}
-	return err
-}
-
-// GroupCode is for the outcome of a request to the coordinator. Any other fault, such as a
-// store that does not answer, makes the client find the coordinator again and retry.
-func GroupCode(err error) int16 {
-	if err == nil {
-		return 0
-	}
-	if known, ok := errors.AsType[*kerr.Error](err); ok {
-		return known.Code
-	}
-	return kerr.CoordinatorNotAvailable.Code
-}
-
-// repeatingCode is GroupCode for a request that librdkafka would not repeat, once it had found
-// another coordinator. A storage error makes it do both. See journal/sessions.md.
-func (c *conn) repeatingCode(repeat compat.Set, err error) int16 {
-	code := GroupCode(err)
-	moved := code == kerr.NotCoordinator.Code || code == kerr.CoordinatorNotAvailable.Code
-	if moved && c.gets(repeat) {
-		return kerr.KafkaStorageError.Code
-	}
-	return code
 }
 
 // groupTopicCode turns what a topicFinder says into a code for a group's request.
@@ -173,4 +109,22 @@ func nullIfEmpty(text string) *string {
 		return nil
 	}
 	return &text
+}
+
+// groupState is a connection's part in consumer groups.
+type groupState struct {
+	// committing tells whether it waits on its commits.
+	committing committing
+	// lastHeartbeat is the last that the coordinator accepted, if any.
+	lastHeartbeat atomic.Pointer[acceptedHeartbeat]
+}
+
+// coordinatorError takes the outcome of a request to a coordinator, and returns the one to give.
+func (c *conn) coordinatorError(err error) error {
+	return c.route.CoordinatorError(err, c.server.now())
+}
+
+// redirectsMember reports whether to refuse a heartbeat, so that its member looks for its coordinator.
+func (c *call) redirectsMember(name string) bool {
+	return c.conn.route.RedirectsMember(name, c.conn.server.now()) && c.caller().Allows(auth.Read, auth.Group(name))
 }

@@ -274,7 +274,7 @@ func TestANodeThatIsToStopClosesNoIdleConnectionOfAClientThatReversesNothing(t *
 			c, _ := s.pauseOnGreeting("apache-kafka-java", clientID)
 			return c
 		}
-		idempotent, fenced, unacked, librdkafka := java("idempotent"), java(fenceMark), java("unacked"), s.dialNamed("librdkafka")
+		idempotent, fenced, unacked, librdkafka := java("idempotent"), java(FenceMark), java("unacked"), s.dialNamed("librdkafka")
 		idempotent.append(idempotentEvent())
 		fenced.append(eventOf(1))
 		librdkafka.append(eventOf(1))

@@ -71,9 +71,9 @@ func TestStockFranzGoLeavesAFrozenNodeWithinThreeSeconds(t *testing.T) {
 				path.failed.Store(true)
 				began, acked := time.Now(), make(chan error, 1)
 				client.Produce(t.Context(), &kgo.Record{Partition: 1}, func(_ *kgo.Record, err error) { acked <- err })
-				time.Sleep(silenceDelay)
+				time.Sleep(SilenceDelay)
 				s.fake.change(func() { s.fake.idle, s.fake.crew, s.fake.silent = nil, nil, []int32{otherBroker.ID} })
-				time.Sleep(silenceDelay / 2)
+				time.Sleep(SilenceDelay / 2)
 				s.fake.change(func() { s.fake.raises++ })
 				for len(acked) == 0 {
 					if send(c.meanwhile...); time.Since(began) > time.Hour {
@@ -132,7 +132,7 @@ func TestABatchThatComesAsAFencedConnectionEndsIsAnswered(t *testing.T) {
 		c, req := s.dial(), produceRequest(13, "events", eventOf(1))
 		s.fenceNext()
 		c.produce(req)
-		time.Sleep(fenceGrace + time.Millisecond)
+		time.Sleep(FenceGrace + time.Millisecond)
 		go func() { _, _ = c.Conn.Write(frameOf(req, 0)) }() // a pipe has no buffer, so this waits for the node
 		if _, err := readFrame(c.Conn); err == io.EOF {
 			known.Shows(t, "fenced-in-doubt", "the connection ended")
@@ -183,7 +183,7 @@ func TestKafkaPythonThatStandsStillReadsItsLastRepliesApartFromTheEnd(t *testing
 		c := s.dialNamed("kafka-python")
 		s.fenceNext()
 		c.produce(produceRequest(9, "events", eventOf(1))) // a pipe has no buffer, so this stands for its socket
-		if time.Sleep(2 * endGap); ended.Load() {
+		if time.Sleep(2 * EndGap); ended.Load() {
 			known.Shows(t, "late-batch", "the end is there too when it wakes")
 		}
 	})
@@ -221,7 +221,7 @@ func TestKafkaPythonLearnsTheFateOfItsLastRequestBeforeItGoesElsewhere(t *testin
 		go func() { _, _ = c.Conn.Write(frameOf(req, 0)) }() // a pipe has no buffer, so this waits for the node
 		if _, err := readFrame(c.Conn); err != nil && err != io.EOF {
 			t.Error(err)
-		} else if waited := time.Since(sent); waited > endGap {
+		} else if waited := time.Since(sent); waited > EndGap {
 			t.Errorf("it waits for %v", waited)
 		} else if waited > retryBackoff {
 			known.Shows(t, "late-batch", "the request is unanswered for %v", waited)

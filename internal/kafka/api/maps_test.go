@@ -45,13 +45,3 @@ func TestTheClientsLeaderIsTheFirstReplicaAndTheOwnerIsFirstInSync(t *testing.T)
 		check("DescribeTopicPartitions", p.Partition, p.LeaderID, p.Replicas, p.ISR)
 	}
 }
-
-func TestAClientIsKnownByItsAddressAndItsID(t *testing.T) {
-	one := clientOf("10.0.0.1", "checkout")
-	if one == clientOf("10.0.0.2", "checkout") || one == clientOf("10.0.0.1", "ledger") || one.Zone != "" {
-		t.Errorf("%+v stands for others too", one)
-	}
-	if zone := clientOf("10.0.0.1", "checkout,zone=b,v2").Zone; zone != "b" {
-		t.Errorf("its zone is %q", zone)
-	}
-}

@@ -51,7 +51,7 @@ func TestANodeThatHasLostTheStoreAndItsPeersListsThemAndHangsUp(t *testing.T) {
 			} else {
 				expect("In doubt", 1+len(test.left), false)
 			}
-			if time.Sleep(2 * absenceMemory); test.marooned {
+			if time.Sleep(2 * AbsenceMemory); test.marooned {
 				expect("Much later", 1+len(peers), true)
 			} else {
 				expect("Much later", 1+len(test.left), false)

@@ -39,7 +39,7 @@ func TestAFetchThatIsWaitingIsNudgedAsSoonAsThatIsDue(t *testing.T) {
 	for name, test := range map[string]struct {
 		shunned []int32
 		want    time.Duration
-	}{"a node that may have stalled": {nil, silenceDelay}, "a node that has said so": {[]int32{otherBroker.ID}, raiseTime}} {
+	}{"a node that may have stalled": {nil, SilenceDelay}, "a node that has said so": {[]int32{otherBroker.ID}, raiseTime}} {
 		inVirtualTime(t, Config{}, func(t *testing.T, s *testServer) {
 			s.fake.change(func() { s.fake.idle = []wire.Broker{otherBroker} })
 			c, req := s.dialAs("kgo", "v1.22.4"), longPoll(0, 0)
@@ -76,23 +76,23 @@ func TestEachAbsenceCallsForOneNudge(t *testing.T) {
 		broker      int32
 		from, until time.Duration
 	}
-	const second, soon = time.Second, relapseTime / 2
+	const second, soon = time.Second, RelapseTime / 2
 	for name, test := range map[string]struct {
 		silences, departures []spell
 		want                 []time.Duration
 	}{
-		"a short pause": {silences: []spell{{2, 0, silenceDelay - ObserveInterval}}},
-		"a long pause":  {silences: []spell{{2, 0, time.Hour}}, want: []time.Duration{silenceDelay}},
-		"two nodes":     {silences: []spell{{2, 0, time.Hour}, {3, second, time.Hour}}, want: []time.Duration{silenceDelay, second + silenceDelay}},
+		"a short pause": {silences: []spell{{2, 0, SilenceDelay - ObserveInterval}}},
+		"a long pause":  {silences: []spell{{2, 0, time.Hour}}, want: []time.Duration{SilenceDelay}},
+		"two nodes":     {silences: []spell{{2, 0, time.Hour}, {3, second, time.Hour}}, want: []time.Duration{SilenceDelay, second + SilenceDelay}},
 		"a node that flaps": {
 			silences: []spell{{2, 0, 2 * second}, {2, 4 * second, 6 * second}, {2, 8 * second, 10 * second}},
-			want:     []time.Duration{silenceDelay, 4*second + silenceDelay, 8*second + silenceDelay},
+			want:     []time.Duration{SilenceDelay, 4*second + SilenceDelay, 8*second + SilenceDelay},
 		},
 		"a node that relapses": {
 			silences: []spell{{2, 0, 2 * second}, {2, 2*second + soon, 5 * second}, {2, 5*second + soon, 8 * second}},
-			want:     []time.Duration{silenceDelay, 2*second + soon, 5*second + soon},
+			want:     []time.Duration{SilenceDelay, 2*second + soon, 5*second + soon},
 		},
-		"two departures": {departures: []spell{{3, 0, time.Hour}, {2, second, time.Hour}}, want: []time.Duration{silenceDelay, second + silenceDelay}},
+		"two departures": {departures: []spell{{3, 0, time.Hour}, {2, second, time.Hour}}, want: []time.Duration{SilenceDelay, second + SilenceDelay}},
 	} {
 		inVirtualTime(t, Config{}, func(t *testing.T, s *testServer) {
 			c := s.dialAs("kgo", "v1.22.4")
@@ -121,8 +121,9 @@ func TestEachAbsenceCallsForOneNudge(t *testing.T) {
 			if !slices.Equal(got, test.want) {
 				t.Errorf("%s: nudges at %v, want %v", name, got, test.want)
 			}
-			if time.Sleep(absenceMemory); len(s.snapshot.Load().absences) > 0 {
-				t.Errorf("%s: %+v are remembered", name, s.snapshot.Load().absences)
+			time.Sleep(AbsenceMemory)
+			if at, remembered := s.nodes.LastDeparture(); remembered {
+				t.Errorf("%s: an absence since %v is remembered", name, at)
 			}
 		})
 	}
@@ -150,7 +151,7 @@ func TestANodeThatHasGoneLingersInMetadataOnlyForClientsThatNeedIt(t *testing.T)
 				t.Errorf("librdkafka asks about %d topics, and is told of %v", len(topics), got)
 			}
 		}
-		if time.Sleep(lingerTime); listed("") != 1 {
+		if time.Sleep(LingerTime); listed("") != 1 {
 			t.Error("it lingers for good")
 		}
 	})

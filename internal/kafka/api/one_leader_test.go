@@ -106,9 +106,9 @@ func TestNoReaderIsSentAwayFromItsOneLeader(t *testing.T) {
 			if leader := ask[*kmsg.MetadataResponse](c, metadataRequest(6, "events")).Topics[0].Partitions[1].Leader; leader != s.fake.self.ID {
 				t.Fatalf("its one leader is %d", leader)
 			}
-			for range 3 * strayGraceOfReader / strayLookInterval {
+			for range 3 * StrayGraceOfReader / StrayLookInterval {
 				c.fetch(fetchRequestAt(version, 0, 0))
-				time.Sleep(strayLookInterval)
+				time.Sleep(StrayLookInterval)
 			}
 			if got := testutil.ToFloat64(nudges); (got == 0) != spared {
 				t.Errorf("Fetch v%d was nudged %v times", version, got)

@@ -4,9 +4,9 @@ import (
 	"cmp"
 	"context"
 	"log/slog"
+	"math/rand/v2"
 	"net"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -20,9 +20,7 @@ import (
 	"driftlog/internal/coordinator/shard"
 	"driftlog/internal/coordinator/transaction"
 	"driftlog/internal/format"
-	"driftlog/internal/kafka/compat"
 	"driftlog/internal/kafka/transport"
-	"driftlog/internal/kafka/wire"
 	"driftlog/internal/pause"
 	"driftlog/internal/timing"
 )
@@ -71,7 +69,6 @@ type Config struct {
 
 // A Server answers Kafka clients.
 type Server struct {
-	senders        senders
 	transactors    transactors
 	backend        Backend
 	config         Config
@@ -79,21 +76,15 @@ type Server struct {
 	apis           apiTable
 	apiKeys        []kmsg.ApiVersionsResponseApiKey
 	metrics        *metrics
-	recognizer     *compat.Recognizer
-	greeters       greeters
-	beginnings     beginnings
 	partitionLists partitionLists
 	firstUses      firstUses
-	named          namedProducers
-	sleepers       sleepers
-	hush           Drain
-	farewell       farewell
-	refusedGroups  refusedGroups
 	askers         askers
 	largeCharges   *semaphore.Weighted
-	// snapshot is never nil. firstListed are the brokers in the first reply to Metadata.
-	snapshot    atomic.Pointer[nodeSnapshot]
-	firstListed atomic.Pointer[[]wire.Broker]
+	// clients are told apart, and steering sends them to their brokers. nodes and drain are what that goes by.
+	clients  *Registry
+	steering Policy
+	nodes    *Tracker
+	drain    Drain
 
 	ctx        context.Context // ends with Shutdown
 	background sync.WaitGroup
@@ -109,12 +100,10 @@ func NewServer(backend Backend, config Config) *Server {
 	config.Transactions = cmp.Or(config.Transactions, transaction.NewCoordinator(shard.NewHost(shard.Config{}), transaction.Config{}))
 
 	s := &Server{
-		backend:    backend,
-		config:     config,
-		metrics:    newMetrics(config.Metrics),
-		recognizer: compat.NewRecognizer(config.Logger, config.Metrics),
+		backend: backend,
+		config:  config,
+		metrics: newMetrics(config.Metrics),
 	}
-	s.senders.byKey = map[uint64]*namesakes{}
 	s.transactors.byID = map[int64]map[*conn]bool{}
 	s.apis = newAPITable(servedAPIs(), s.metrics)
 	s.apiKeys = s.apis.keys()
@@ -125,9 +114,28 @@ func NewServer(backend Backend, config Config) *Server {
 		Logger: config.Logger, Metrics: config.Metrics,
 	})
 	s.ctx, s.largeCharges = s.transport.Context(), semaphore.NewWeighted(int64(s.largeChargesBytes()))
-	s.snapshot.Store(&nodeSnapshot{news: make(chan struct{})})
+	s.clients = NewRegistry(s.transport.TimeOf(0), config.OldestGreeters, newWorkaroundLog(config.Logger, config.Metrics))
+	s.nodes = NewTracker(backend)
+	s.steering = &Direct{
+		Cluster: backend, Tracker: s.nodes, Clients: s.clients, Wide: config.Wide,
+		HealthyBootstrap: config.HealthyBootstrap, BootstrapHost: config.BootstrapHost, BootstrapPort: config.BootstrapPort,
+		WokeAt: config.Pauses.WokeAt, Crowded: func() bool { return s.Crowding() > 0 }, Jitter: rand.N[time.Duration],
+	}
 	s.background.Go(s.trackNodes)
 	return s
+}
+
+func (s *Server) trackNodes() {
+	ticker := time.NewTicker(ObserveInterval)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-s.ctx.Done():
+			return
+		case <-ticker.C:
+			s.nodes.Observe(s.now(), s.transport.Received())
+		}
+	}
 }
 
 // Serve accepts clients until Shutdown, and then returns nil. The listener may be of any kind,
@@ -171,8 +179,6 @@ func (s *Server) largeChargesBytes() int { return s.transport.MaxCost() / 4 }
 // Bytes counts those of all requests and replies so far.
 func (s *Server) Bytes() int64 { return s.transport.Bytes() }
 
-type instant = transport.Instant
-
 func (s *Server) now() instant { return s.transport.Now() }
 
 // Crowding is [transport.Server.Crowding].
@@ -180,3 +186,13 @@ func (s *Server) Crowding() int { return s.transport.Crowding() }
 
 // Pressed is [transport.Server.Pressed].
 func (s *Server) Pressed() bool { return s.transport.Pressed() }
+
+// sleep returns early if the context ends.
+func sleep(ctx context.Context, d time.Duration) {
+	if d > 0 {
+		select {
+		case <-time.After(d):
+		case <-ctx.Done():
+		}
+	}
+}

@@ -3,6 +3,7 @@ package api
 import (
 	"errors"
 	"math/rand/v2"
+	"sync/atomic"
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kerr"
@@ -42,9 +43,6 @@ func (c *conn) dateByGreeting() {
 	}
 }
 
-// mayBeKafkaJS is for EndTxn and TxnOffsetCommit, neither of which KafkaJS repeats if its connection closes. Only a handler that runs in order may call it.
-func (c *call) mayBeKafkaJS() bool { return c.version == 1 && !c.conn.origin.traits.Named }
-
 // renew takes the place of closing a connection. What comes on it after this refusal is the client's answer to that,
 // since a client that had given up on the request would have left the connection.
 func (c *conn) renew(err error) error {
@@ -73,5 +71,17 @@ func (c *conn) transactionCode(err error, knowsFenced bool) int16 {
 	case errors.Is(err, kerr.ProducerFenced) && !knowsFenced:
 		return kerr.InvalidProducerEpoch.Code
 	}
-	return GroupCode(c.staying(err))
+	return GroupCode(c.coordinatorError(err))
+}
+
+// transactionState is a connection's part in transactions.
+type transactionState struct {
+	// transactingSince is before any of its transactional requests reached this machine. It belongs to the reader.
+	transactingSince time.Time
+	// renewed is for [conn.renew].
+	renewed atomic.Pointer[part.Connection]
+	// transactor is its place among the server's [transactors].
+	transactor transactor
+	// alarm is for [conn.awaitOffsets].
+	alarm atomic.Pointer[time.Timer]
 }

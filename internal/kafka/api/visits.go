@@ -53,7 +53,7 @@ const (
 
 func (c *call) noteRequest() {
 	if key := c.api.key; key == kmsg.JoinGroup || key == kmsg.SyncGroup || key == kmsg.Heartbeat {
-		c.conn.noteClassicMember()
+		c.conn.client.NoteClassicMember()
 	}
 	switch v := c.conn.server.config.Visits; c.api.key {
 	case kmsg.Produce, kmsg.Fetch:
@@ -78,7 +78,7 @@ func (c *call) noteMember() {
 func (c *call) noteServed() {
 	if v := c.conn.server.config.Visits; c.conn.visit.Load() == notServed && c.conn.visit.CompareAndSwap(notServed, visiting) {
 		v.visitors.Add(1)
-		key := clientOf(c.conn.Host(), c.clientID).Key
+		key := c.request().Client().Key
 		v.known[key%rememberedClients].Store(key)
 	}
 }
@@ -89,7 +89,7 @@ func (c *call) noteNamed(brokers []wire.Broker) {
 	for _, broker := range brokers {
 		bits |= 1 << (broker.ID % 64)
 	}
-	v, key := c.conn.server.config.Visits, clientOf(c.conn.Host(), c.clientID).Key
+	v, key := c.conn.server.config.Visits, c.request().Client().Key
 	if v.named.Or(bits); v.known[key%rememberedClients].Load() == key {
 		v.sent.Or(bits)
 	}
@@ -113,18 +113,6 @@ func (s *Server) endAppend(began instant, appends []lane.Append) {
 	v := s.config.Visits
 	if v.timed.Add(-1); len(appends) > 0 && appends[0].Err != lane.ErrNotOwner {
 		v.took.Store(int64(max(1, s.now()-began)))
-	}
-}
-
-func (c *conn) Closed() {
-	c.server.senders.leave(c)
-	c.server.farewell.leave(c)
-	hungUpOn := c.server.transactors.leave(c)
-	if v := c.server.config.Visits; c.visit.Swap(gone) == visiting {
-		if v.visitors.Add(-1) == 0 && hungUpOn {
-			raise(&v.dismissed)
-		}
-		raise(&v.left)
 	}
 }
 

@@ -23,8 +23,6 @@ const (
 	appends
 )
 
-var errOldAppend = Refuse(CodeRetry, pause.ErrOld.Error())
-
 // grantPermit reports false if it has hung up instead, and answered the call.
 func (c *call) grantPermit() bool {
 	if c.api.effect == changes || c.api.effect == changesOrRefuses {

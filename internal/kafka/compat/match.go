@@ -9,8 +9,8 @@ import (
 // Has reports whether the set has a workaround.
 func (s Set) Has(workaround Set) bool { return s&workaround != 0 }
 
-// match goes by the software's name and version in ApiVersions.
-func match(software, version string) (matched Set) {
+// Match goes by the software's name and version in ApiVersions.
+func Match(software, version string) (matched Set) {
 	for _, w := range table {
 		if slices.ContainsFunc(w.affects, func(r releases) bool { return r.include(software, version) }) {
 			matched |= w.member
@@ -112,4 +112,14 @@ func numbersOf(version string) (numbers [3]int, ok bool) {
 		numbers[i], rest = number, strings.TrimPrefix(after, ".")
 	}
 	return numbers, true
+}
+
+// Names are those of the set's rows, in the table's order.
+func (s Set) Names() (names []string) {
+	for _, w := range table {
+		if s.Has(w.member) {
+			names = append(names, w.name)
+		}
+	}
+	return names
 }

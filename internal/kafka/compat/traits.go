@@ -42,7 +42,7 @@ func (t *Traits) Produced(version int16, correlationID, leaderEpoch int32, produ
 	t.produce, t.counted, t.blanks = version, correlationID > t.first, blanks{leaderEpoch, producerEpoch, sequence}
 }
 
-func (t *Traits) match() (matched Set) {
+func (t *Traits) Match() (matched Set) {
 	for _, w := range table {
 		for _, r := range w.affects {
 			if r.client.looks != nil && r.client.looks(t) {

@@ -26,8 +26,8 @@ func TestClientsWithNoNameAreKnownByTheirTraits(t *testing.T) {
 			traits.Greeted(c.greeting, "")
 		}
 		traits.Produced(c.produce, c.latest, c.leaderEpoch, c.producerEpoch, c.sequence)
-		if got := traits.match(); got != c.want {
-			t.Errorf("%s gets %v", name, got.names())
+		if got := traits.Match(); got != c.want {
+			t.Errorf("%s gets %v", name, got.Names())
 		}
 	}
 }

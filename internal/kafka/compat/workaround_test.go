@@ -1,21 +1,17 @@
 package compat
 
 import (
-	"bytes"
 	"flag"
 	"fmt"
-	"log/slog"
 	"os"
 	"regexp"
 	"strings"
 	"testing"
-
-	"github.com/prometheus/client_golang/prometheus"
 )
 
 // A crowd's connections all ask at once.
 func TestRecognisingAClientTakesLittleMemory(t *testing.T) {
-	if allocations := testing.AllocsPerRun(10, func() { match("kgo", "v1.22.4") }); allocations > 8 {
+	if allocations := testing.AllocsPerRun(10, func() { Match("kgo", "v1.22.4") }); allocations > 8 {
 		t.Errorf("it makes %v allocations", allocations)
 	}
 }
@@ -45,8 +41,8 @@ func TestClientsAreKnownByTheirNamesAndVersions(t *testing.T) {
 		{"sarama", "v1.46.0"}:                               NoFence | NumberedByTime,
 		{"", ""}:                                            0,
 	} {
-		if got := match(client.software, client.version); got != want {
-			t.Errorf("%v gets %v, want %v", client, got.names(), want.names())
+		if got := Match(client.software, client.version); got != want {
+			t.Errorf("%v gets %v, want %v", client, got.Names(), want.Names())
 		}
 	}
 }
@@ -72,41 +68,6 @@ func TestEveryRowIsWhole(t *testing.T) {
 		if _, err := os.Stat("../../" + w.code); err != nil {
 			t.Errorf("%s: %v", w.name, err)
 		}
-	}
-}
-
-func TestAClientIsLoggedOnceAndCountedEachTime(t *testing.T) {
-	var log bytes.Buffer
-	registry := prometheus.NewRegistry()
-	r := NewRecognizer(slog.New(slog.NewTextHandler(&log, nil)), registry)
-	for range 3 {
-		r.Recognize("kgo", "v1.22.3")
-		r.Recognize("kgo", "v1.22.4")
-		r.Recognize("mine", "v1.46.0")
-	}
-	if got := log.String(); strings.Count(got, "\n") != 2 || !strings.Contains(got, "software=kgo version=v1.22.3 workarounds=nudge,nudge-on-departure,nudge-producer,aliases,larger-fetches,open-ends,untold-ends,steady-retries,await-news,doubt-in-transactions,never-steer,no-fence,numbered-by-time\n") {
-		t.Errorf("the log has\n%s", got)
-	}
-	families, _ := registry.Gather()
-	counts := map[string]float64{}
-	for _, metric := range families[0].Metric {
-		counts[metric.Label[0].GetValue()] = metric.Counter.GetValue()
-	}
-	if got := fmt.Sprint(counts); got != "map[aliases:6 await-news:6 doubt-in-transactions:6 larger-fetches:6 never-steer:3 no-fence:6 nudge:6 nudge-on-departure:6 nudge-producer:6 numbered-by-time:6 open-ends:6 steady-retries:6 untold-ends:3]" {
-		t.Errorf("the counts are %s", got)
-	}
-}
-
-func TestClientsCannotFloodTheLogWithNames(t *testing.T) {
-	var log bytes.Buffer
-	r := NewRecognizer(slog.New(slog.NewTextHandler(&log, nil)), nil)
-	for i := range 10 * maxLoggedClients {
-		if !r.Recognize("librdkafka"+strings.Repeat("x", 10_000), fmt.Sprint(i)).Has(NoRacks) {
-			t.Fatalf("client %d was not recognised", i)
-		}
-	}
-	if lines := strings.Count(log.String(), "\n"); lines != maxLoggedClients+1 || log.Len() > 512*lines || len(r.logged) > maxLoggedClients {
-		t.Errorf("%d lines of %d bytes in all, and %d clients in memory", lines, log.Len(), len(r.logged))
 	}
 }
 
@@ -183,8 +144,10 @@ func TestAProtectionLastsUntilAReleaseIsKnownNotToNeedIt(t *testing.T) {
 		{"apache-kafka-java", "unknown"}:                  NeverSteer,
 		{"kgo", "unknown"}:                                NeverSteer | UntoldEnds | DoubtInTransactions,
 	} {
-		if lacks := want &^ match(client.software, client.version); lacks != 0 {
-			t.Errorf("%v lacks %v", client, lacks.names())
+		if lacks := want &^ Match(client.software, client.version); lacks != 0 {
+			t.Errorf("%v lacks %v", client, lacks.Names())
 		}
 	}
 }
+
+type introduction struct{ software, version string }

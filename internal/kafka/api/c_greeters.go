@@ -1,0 +1,157 @@
+package api
+
+import (
+	"maps"
+	"slices"
+	"sync"
+
+	"driftlog/internal/batch"
+	"driftlog/internal/kafka/compat"
+)
+
+// franz-go up to 1.20.7 names itself only on its first connection to a broker. But it is on a later one that it retries a
+// batch whose answer was lost. So a node remembers such clients, by their host and client.id.
+// The oldest must be known after a restart too. So they are given producer epochs by which any node knows their batches,
+// and for those that have yet to ask for one, a node leaves its [OldestGreeters] in the store.
+
+const (
+	// forLaterConnections are the workarounds without which such a connection may store events twice.
+	forLaterConnections = compat.DoubtFirst | compat.DoubtInTransactions | compat.NoRefusals
+	maxGreeters         = 1 << 14
+	// Other clients that do not greet use older versions than this. One of those must not be taken for its namesake, since
+	// it might read a reply that leaves a batch out as a success.
+	leastUngreetedProduceVersion = 9
+	// OldestFranzGosEpoch is the first of such a producer's, in place of 0. The client raises it by itself, and keeps its id.
+	OldestFranzGosEpoch = 1 << 14
+)
+
+type greeters struct {
+	mu    sync.Mutex
+	byKey map[uint64]compat.Set
+}
+
+// OldestGreeters are the [Client] keys that have greeted this broker id as the oldest franz-go, in this process or an earlier one.
+// Another program may have such a key by now, so it gets no workaround unless its batches look like franz-go's too.
+type OldestGreeters struct {
+	mu    sync.Mutex
+	keys  map[uint64]bool
+	added int
+}
+
+// Add forgets some other for each that is past maxGreeters.
+func (g *OldestGreeters) Add(keys ...uint64) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if g.keys == nil {
+		g.keys = map[uint64]bool{}
+	}
+	for _, key := range keys {
+		if !g.keys[key] {
+			makeRoomForGreeter(g.keys)
+			g.keys[key] = true
+			g.added++
+		}
+	}
+}
+
+// Since returns all the keys and how many have ever been added, or no keys if that count is as it was.
+func (g *OldestGreeters) Since(was int) (keys []uint64, added int) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if g.added != was {
+		keys = slices.Collect(maps.Keys(g.keys))
+	}
+	return keys, g.added
+}
+
+func (g *OldestGreeters) has(key uint64) bool {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return g.keys[key]
+}
+
+func makeRoomForGreeter[V any](byKey map[uint64]V) {
+	if len(byKey) == maxGreeters {
+		for other := range byKey {
+			delete(byKey, other)
+			break
+		}
+	}
+}
+
+// rememberGreeter follows ApiVersions.
+func (r Request) rememberGreeter() {
+	needs, g := compat.Set(r.workarounds.Load())&forLaterConnections, &r.registry.greeters
+	if r.greetedAsOldestFranzGo() {
+		needs |= compat.NoRefusals
+	}
+	if needs == 0 {
+		return
+	}
+	key := r.Client().Key
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if g.byKey == nil {
+		g.byKey = map[uint64]compat.Set{}
+	}
+	if g.byKey[key] == 0 {
+		makeRoomForGreeter(g.byKey)
+	}
+	g.byKey[key] |= needs
+}
+
+// NoteLogin follows ApiVersions and SaslAuthenticate, once the client has logged in. A stranger must not make the node write.
+func (r Request) NoteLogin() {
+	if r.greetedAsOldestFranzGo() || r.remembered().Has(compat.NoRefusals) {
+		r.registry.oldest.Add(r.Client().Key)
+	}
+}
+
+func (c *Conn) greetedAsOldestFranzGo() bool {
+	greeting := c.greetingVersion()
+	return greeting >= 0 && compat.Set(c.workarounds.Load()).MayBeOldestFranzGo(greeting)
+}
+
+// remembered is for a connection that has not greeted, and is 0 for any other.
+func (r Request) remembered() compat.Set {
+	if r.greeting.Load() > 0 {
+		return 0
+	}
+	key, g := r.Client().Key, &r.registry.greeters
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return g.byKey[key]
+}
+
+// rememberedAsOldest is likewise false of a connection that has greeted.
+func (r Request) rememberedAsOldest() bool {
+	return r.greeting.Load() == 0 && r.registry.oldest.has(r.Client().Key)
+}
+
+// FirstProducerEpoch is for a producer with no transactional id. To any client but the oldest franz-go, one epoch is as good as another.
+func (r Request) FirstProducerEpoch() int16 {
+	if r.greetedAsOldestFranzGo() || r.rememberedAsOldest() {
+		return OldestFranzGosEpoch
+	}
+	return 0
+}
+
+// recallGreeter is for a connection's first Produce.
+func (r Request) recallGreeter() {
+	if r.Version >= leastUngreetedProduceVersion {
+		r.workarounds.Or(uint64(r.remembered()))
+	}
+}
+
+// suspectFranzGo follows recallGreeter. The client may have greeted only the process that had this node's id before, or under another name.
+func (p *Produce) suspectFranzGo() {
+	for try := range p.Attempts {
+		if b := batch.First(try.Records); b != nil && b.Idempotent() && !b.Transactional() {
+			oldest := b.ProducerEpoch() >= OldestFranzGosEpoch || p.rememberedAsOldest()
+			matched := p.origin.traits.ForOldFranzGo(compat.Set(p.workarounds.Load()), p.ClientID, b.LeaderEpoch(), oldest)
+			p.workarounds.Or(uint64(matched))
+			p.registry.observer.Suspected(matched)
+			return
+		}
+	}
+}

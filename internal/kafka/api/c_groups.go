@@ -1,0 +1,72 @@
+package api
+
+import (
+	"sync/atomic"
+
+	"github.com/twmb/franz-go/pkg/kerr"
+
+	"driftlog/internal/kafka/compat"
+)
+
+// memberState is what a connection's requests about groups have shown.
+type memberState struct {
+	// member says that it has taken part in a group, and ownEpochs that it has committed a leader epoch.
+	member, ownEpochs atomic.Bool
+	// fragility is its part in [Registry.HasFragileMembers].
+	fragility     atomic.Int32
+	offsetFetches offsetFetches
+}
+
+// These are the stages of [memberState.fragility].
+const (
+	memberUncounted = iota
+	memberCounted
+	memberGone
+)
+
+// NoteMember is for a heartbeat or SyncGroup. It reports whether that is the connection's first.
+func (c *Conn) NoteMember() (first bool) { return !c.member.Swap(true) }
+
+// IsMember reports whether the connection has had such a request.
+func (c *Conn) IsMember() bool { return c.member.Load() }
+
+// NoteCommittedEpoch is for a commit that has a leader epoch.
+func (c *Conn) NoteCommittedEpoch() { c.ownEpochs.Store(true) }
+
+// NoteClassicMember is for the requests that only a classic member's coordinator gets.
+func (c *Conn) NoteClassicMember() {
+	if c.Gets(compat.NudgeOnDeparture) && c.fragility.CompareAndSwap(memberUncounted, memberCounted) {
+		c.registry.fragileMembers.Add(1)
+	}
+}
+
+// HasFragileMembers reports whether a member is connected that gives up its session if its dials are refused.
+func (r *Registry) HasFragileMembers() bool { return r.fragileMembers.Load() != 0 }
+
+// SlowToSettle reports whether a partition must not be revoked from the client while it asks where to start.
+func (c *Conn) SlowToSettle() bool { return c.Gets(compat.SlowRevocation) }
+
+// NeedsSlowHeartbeats is true of a member under KIP-848 that drops its connection when a heartbeat takes longer than their interval.
+func (c *Conn) NeedsSlowHeartbeats() bool { return c.Gets(compat.RepeatOffsetFetch) }
+
+// HeartbeatCode is for the outcome of a classic member's heartbeat.
+func (c *Conn) HeartbeatCode(err error) int16 { return c.repeatingCode(compat.RepeatHeartbeat, err) }
+
+// OffsetFetchCode is for the outcome of one group of an OffsetFetch.
+func (c *Conn) OffsetFetchCode(err error) int16 {
+	return c.repeatingCode(compat.RepeatOffsetFetch, err)
+}
+
+// repeatingCode is GroupCode for a request that librdkafka would not repeat, once it had found
+// another coordinator. A storage error makes it do both. See journal/sessions.md.
+func (c *Conn) repeatingCode(repeat compat.Set, err error) int16 {
+	code := GroupCode(err)
+	moved := code == kerr.NotCoordinator.Code || code == kerr.CoordinatorNotAvailable.Code
+	if moved && c.Gets(repeat) {
+		return kerr.KafkaStorageError.Code
+	}
+	return code
+}
+
+// RejoinsIfRedirected is true of a client that may be KafkaJS, which gives up its partitions when a commit gets NOT_COORDINATOR.
+func (c *Conn) RejoinsIfRedirected() bool { return c.unnamed.Load() }

@@ -1,0 +1,61 @@
+package api
+
+import (
+	"hash/crc32"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"github.com/twmb/franz-go/pkg/kerr"
+
+	"driftlog/internal/kafka/compat"
+)
+
+// codeAskForEpoch is how librdkafka is told that its abort is done. It asks for its next epoch, and then reports success.
+// In the same epoch it could not go on: an abort frees the sequences of batches that may be stored, and skips those of requests that it has not sent.
+// A node sees neither, so this is for every abort. It only ever replaces a success, so nothing rests on the client's asking.
+var codeAskForEpoch = kerr.UnknownProducerID.Code
+
+// AbortedCode is the code of a successful EndTxn that aborts a transaction, and does not raise the epoch.
+func (c *Conn) AbortedCode() int16 {
+	if c.Gets(compat.EpochAfterAbort) {
+		return codeAskForEpoch
+	}
+	return 0
+}
+
+// NeedsItsConnection is for EndTxn and TxnOffsetCommit, neither of which KafkaJS repeats if its connection closes. Only a handler that runs in order may call it.
+func (r Request) NeedsItsConnection() bool { return r.Version == 1 && !r.origin.traits.Named }
+
+// SentOnce reports whether the client never repeats this EndTxn. Some releases of Sarama look like KafkaJS, and do repeat it.
+// So this takes the name too, which is KafkaJS's default.
+func (r Request) SentOnce() bool {
+	return r.NeedsItsConnection() && strings.Contains(strings.ToLower(r.ClientID), "kafkajs")
+}
+
+// NeedsWaking is true of librdkafka. After AddOffsetsToTxn it may wait for a group's coordinator that it has dropped, since that node had left Metadata.
+// It looks for another only when one of its connections opens or closes. So this node wakes it, by closing the one that the request came on.
+func (c *Conn) NeedsWaking() bool { return c.Gets(compat.WakeOffsets) }
+
+const (
+	// OffsetsPatience is longer than librdkafka's least time between two such searches, which is a second.
+	OffsetsPatience = 2 * time.Second
+	// SilencePatience is for a new connection. A consumer's to its coordinator is silent until its next heartbeat, for 3 s at most.
+	SilencePatience = 4 * time.Second
+	// WakingTime is for how long its next connections are closed too, since a search that fails is not repeated either.
+	WakingTime = 3*SilencePatience + time.Second
+)
+
+// sleepers has, for each hash of a host, until when a producer there is being woken. A new connection
+// does not say whose it is, so another client's may be closed too. That does no harm to one that is idle.
+type sleepers [256]atomic.Int64
+
+func (c *Conn) wokenUntil() *atomic.Int64 {
+	return &c.registry.sleepers[uint8(crc32.ChecksumIEEE([]byte(c.socket.Host())))]
+}
+
+// BeginWaking is called as a stuck producer's connection is closed.
+func (c *Conn) BeginWaking(now instant) { c.wokenUntil().Store(int64(now + WakingTime)) }
+
+// IsBeingWoken reports whether a silent new connection may be such a producer's.
+func (c *Conn) IsBeingWoken(now instant) bool { return now < instant(c.wokenUntil().Load()) }

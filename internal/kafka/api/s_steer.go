@@ -1,0 +1,140 @@
+package api
+
+import (
+	"time"
+
+	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"driftlog/internal/batch"
+	"driftlog/internal/format"
+	"driftlog/internal/kafka/wire"
+	"driftlog/internal/log/lane"
+)
+
+// A Policy steers the clients of one listener.
+type Policy interface {
+	// Open is for a connection that has just been accepted.
+	Open(client *Conn) Router
+}
+
+// A Router steers the client on one connection. None of its methods waits: the server carries out what they decide.
+type Router interface {
+	// Delay says what a Metadata or FindCoordinator request is to wait for.
+	Delay(r Request, now instant) Wait
+	// Metadata says which brokers a reply lists. It calls describe once, which encodes the topics and returns the replicas that they name.
+	Metadata(q MetadataQuery, describe func(Leaders) []wire.Broker) BrokerList
+	// Leaders is for the other APIs that describe partitions.
+	Leaders(r Request) Leaders
+
+	// RouteBatch returns nil if a valid batch is to be stored through this node. unfit is why the node cannot do that, or nil. It may set the attempt's Leader.
+	RouteBatch(p *ProduceRoute, try *Attempt, b batch.Batch, unfit error) error
+	// RouteAppends comes after the request's last batch. An error refuses all the appends.
+	RouteAppends(p *ProduceRoute, appends []lane.Append) error
+	// RedirectAppends sets the Leader of those that the log has refused with [lane.ErrNotOwner]. ownerless has the partitions for whose new owners the reply has waited.
+	RedirectAppends(p *ProduceRoute, ownerless map[format.Partition]bool)
+	// Widen is told how a producer uses its requests in flight. It reports whether that has more leaders to spread them over, and whether this node has just asked for those.
+	Widen(r Request, use WindowUse, now instant) (wide, asked bool)
+
+	// RouteReads returns nil if all the reads are to be served here, and otherwise a Redirect for each. It is asked again when there is [Tracker.News].
+	RouteReads(f *FetchRoute, reads []lane.Read, now instant) []Redirect
+	// RedirectRead is for one that the log has refused with [lane.ErrNotOwner].
+	RedirectRead(f *FetchRoute, read *lane.Read) Redirect
+
+	// Coordinator takes the node that the cluster names for a group or a transactional id, and returns the broker to tell the client of, if any.
+	Coordinator(named wire.Broker, key string, isGroup bool, now instant) (_ wire.Broker, ok bool)
+	// RedirectsMember reports whether to refuse a heartbeat that could be served, so that its member looks for its coordinator.
+	RedirectsMember(group string, now instant) bool
+	// CoordinatorError takes the outcome of a request to a coordinator, and returns the one to give.
+	CoordinatorError(err error, now instant) error
+
+	// ResetReason is asked every so often. Unless it is empty, the connection is reset.
+	ResetReason() string
+}
+
+// A Wait comes before a reply that says where to go.
+type Wait struct {
+	// Time is waited first.
+	Time time.Duration
+	// Owners says to wait out a hand-over. In Metadata it also says to name no node that only serves readers.
+	Owners bool
+}
+
+// A MetadataQuery is a Metadata request.
+type MetadataQuery struct {
+	Request
+	Body *kmsg.MetadataRequest
+	// Topics is how many the reply has.
+	Topics int
+	// OnlyOwners is [Wait.Owners].
+	OnlyOwners bool
+}
+
+// A BrokerList is the part of a reply to Metadata that is about the cluster, and what becomes of its connection.
+type BrokerList struct {
+	Brokers    []wire.Broker
+	Controller int32
+	// Named are the nodes to which the reply's partitions lead.
+	Named []wire.Broker
+	// Rebootstrap tells the client to start again from its seeds (KIP-1102).
+	Rebootstrap bool
+	// Close ends the connection behind the reply. CloseUnusedAfter, unless it is 0, ends it then if it has done no work.
+	Close            bool
+	CloseUnusedAfter time.Duration
+}
+
+// Leaders is how partitions are shown to one client, in one reply.
+type Leaders interface {
+	// SameForAll reports whether each route is shown as it is, so that replies can share its encoding.
+	SameForAll() bool
+	// Show fills in a partition, and uses its slices again. Metadata shows each topic's partitions in order.
+	Show(p *kmsg.MetadataResponseTopicPartition, name format.Partition, route *PartitionRoute)
+}
+
+// A PartitionRoute is one partition before any client's map is applied.
+type PartitionRoute struct {
+	Lane format.LaneID
+	// Placed says that the lane is known, and Served that Replicas begins with a node that serves it.
+	Placed, Served bool
+	LeaderEpoch    int32
+	Replicas       []int32
+}
+
+// A ProduceRoute is a Produce request, as a Router sees it.
+type ProduceRoute struct {
+	*Produce
+	Pause *PauseState
+	// Endpoints are the brokers that the reply lists beside its hints. An overdue reply may not read them.
+	Endpoints []wire.Broker
+
+	brokers  hintedBrokers
+	producer routedProducer
+	// awaited says that it counts in the node's [Drain], and pauses that its client is to be paused by that.
+	awaited, pauses bool
+}
+
+// A FetchRoute is a Fetch request, as a Router sees it.
+type FetchRoute struct {
+	Request
+	Rack string
+
+	brokers hintedBrokers
+	conn    *directConn // once its reads have been routed
+	// routes is set once [routedConsumer.strays] has needed it, and lastRoutes once a read has been refused.
+	routes, lastRoutes clientMap
+}
+
+// Endpoints are the brokers that the reply lists beside its hints.
+func (f *FetchRoute) Endpoints() []wire.Broker { return f.brokers }
+
+// A Redirect sends the reader of one partition to another broker. The zero value leaves it here.
+type Redirect struct {
+	// Refused answers the partition with NOT_LEADER_OR_FOLLOWER, and with Leader if that is known.
+	Refused bool
+	Leader  wire.LeaderHint
+	// Preferred names Replica as its preferred read replica (KIP-392). Unless it is refused too, the read has been given its Start and End.
+	Preferred bool
+	Replica   int32
+}
+
+// Leaves reports whether the partition is not read here.
+func (r Redirect) Leaves() bool { return r.Refused || r.Preferred }
