@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"driftlog/internal/format"
-	"driftlog/internal/kafka/api"
+	"driftlog/internal/kafka/compat"
 	"driftlog/internal/store"
 )
 
@@ -14,7 +14,7 @@ const greetersInterval = time.Second
 
 // keepGreeters takes over the greeters of the last process with a broker id, and leaves them and its own for the next.
 // They are only hints, so neither the node's start nor any answer waits for it, and a damaged object is replaced.
-func keepGreeters(ctx context.Context, client store.Client, broker int32, greeters *api.OldestGreeters) {
+func keepGreeters(ctx context.Context, client store.Client, broker int32, greeters *compat.OldestGreeters) {
 	key := format.GreetersKey(broker)
 	insist := func(r store.Request) store.Result {
 		r.Key, r.Class, r.Impatient = key, store.Pack, true // trouble with a Flush would count against the node

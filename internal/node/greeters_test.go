@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"driftlog/internal/format"
-	"driftlog/internal/kafka/api"
+	"driftlog/internal/kafka/compat"
 	"driftlog/internal/store"
 	"driftlog/internal/store/driver"
 )
@@ -41,7 +41,7 @@ func (s *greetersStore) Start(_ context.Context, r store.Request) store.Pending 
 // live runs a process that some clients greet, and whose store is away at first. It returns those that the process came to know.
 func (s *greetersStore) live(clients ...uint64) []uint64 {
 	ctx, cancel := context.WithCancel(context.Background())
-	var greeters api.OldestGreeters
+	var greeters compat.OldestGreeters
 	var keeper sync.WaitGroup
 	s.away = true
 	keeper.Go(func() { keepGreeters(ctx, s, 7, &greeters) })
@@ -90,7 +90,7 @@ func TestGreetersThatCannotBeStoredDoNotMakeTheStoreSilent(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		ctx, cancel := context.WithCancel(t.Context())
 		driver := driver.NewDriver(greetersRefused{driver.NewMemory()}, driver.DriverOptions{})
-		var greeters api.OldestGreeters
+		var greeters compat.OldestGreeters
 		var keeper sync.WaitGroup
 		greeters.Add(1)
 		keeper.Go(func() { keepGreeters(ctx, driver, 7, &greeters) })

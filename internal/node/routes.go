@@ -8,6 +8,7 @@ import (
 	"driftlog/internal/cluster/routing"
 	"driftlog/internal/format"
 	"driftlog/internal/kafka/api"
+	"driftlog/internal/kafka/compat"
 	"driftlog/internal/kafka/wire"
 	"driftlog/internal/serve/forward"
 )
@@ -81,7 +82,7 @@ func crew(view *routing.View, lane format.LaneID) api.Crew {
 	if route.Owner != nil {
 		k.Owner, k.Crowding = route.Owner.Broker, append(k.Crowding, route.Owner.Crowding)
 	}
-	k.For = func(client api.Client) []int32 { return ids(view.Map(routing.Client(client)).Nodes(lane)) }
+	k.For = func(client compat.Client) []int32 { return ids(view.Map(routing.Client(client)).Nodes(lane)) }
 	return k
 }
 
@@ -121,7 +122,7 @@ func (n *Node) CrewOf(p format.Partition) (format.LaneID, bool) {
 
 func (n *Node) InCrew(lane format.LaneID) bool { return n.cluster.View().InCrew(lane) }
 
-func (n *Node) Map(client api.Client) api.Map {
+func (n *Node) Map(client compat.Client) api.Map {
 	n.noteClient()
 	if view := n.cluster.View(); !view.SameForAll() {
 		return clientMap{view.Map(routing.Client(client))}
@@ -129,7 +130,7 @@ func (n *Node) Map(client api.Client) api.Map {
 	return nil
 }
 
-func (n *Node) WideNodes(client api.Client) []int32 {
+func (n *Node) WideNodes(client compat.Client) []int32 {
 	return n.cluster.View().WideNodes(routing.Client(client))
 }
 

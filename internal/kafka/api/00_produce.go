@@ -20,6 +20,7 @@ import (
 	"driftlog/internal/batch"
 	"driftlog/internal/catalog"
 	"driftlog/internal/format"
+	"driftlog/internal/kafka/compat"
 	"driftlog/internal/kafka/transport"
 	"driftlog/internal/kafka/wire"
 	"driftlog/internal/log/lane"
@@ -42,10 +43,10 @@ const (
 )
 
 var (
-	errBadAcks       = Refuse(kerr.InvalidRequiredAcks.Code, "acks must be 0, 1 or all")
-	errZstdTooEarly  = Refuse(kerr.UnsupportedCompressionType.Code, "zstd needs Produce v7 or later")
-	errNoKey         = Refuse(kerr.InvalidRecord.Code, "every event of a compacted topic needs a key")
-	errNotIdempotent = Refuse(kerr.InvalidRecord.Code, "this topic has require.idempotence=true: turn idempotence on in the producer")
+	errBadAcks       = compat.Refuse(kerr.InvalidRequiredAcks.Code, "acks must be 0, 1 or all")
+	errZstdTooEarly  = compat.Refuse(kerr.UnsupportedCompressionType.Code, "zstd needs Produce v7 or later")
+	errNoKey         = compat.Refuse(kerr.InvalidRecord.Code, "every event of a compacted topic needs a key")
+	errNotIdempotent = compat.Refuse(kerr.InvalidRecord.Code, "this topic has require.idempotence=true: turn idempotence on in the producer")
 	errOutstayed     = errors.New("the request's batches take too long to decompress: send this one again")
 )
 
@@ -65,7 +66,7 @@ type produce struct {
 	conn    *conn
 	call    *call // for EncodeReply alone, once the lanes have the batches
 	// client decides what this kind of client is told, and route whether it is sent to another broker.
-	client Produce
+	client compat.Produce
 	route  ProduceRoute
 
 	appends   []lane.Append
@@ -80,7 +81,7 @@ type produce struct {
 
 // A producePartition is one batch of a request. It is the [lane.Waiter] of its append.
 type producePartition struct {
-	Attempt
+	compat.Attempt
 	produce *produce
 	// originalTime is a retry's append time: see 00_produce_rewrite.go.
 	originalTime int64
@@ -134,7 +135,7 @@ func (p *produce) decode(c *call, body []byte) error {
 	err := p.Decode(body, c.version, max(maxProduceEntries, int(p.room)),
 		func(partitions int) { p.partitions = slices.Grow(p.partitions, partitions) },
 		func(index int32, records []byte) {
-			p.partitions = append(p.partitions, producePartition{produce: p, Attempt: Attempt{Index: index, Records: records}})
+			p.partitions = append(p.partitions, producePartition{produce: p, Attempt: compat.Attempt{Index: index, Records: records}})
 		})
 	p.transactionalID = string(p.TransactionalID[:min(len(p.TransactionalID), part.MaxIDBytes+1)]) // which is enough to refuse it
 	if p.Surplus != nil {
@@ -189,11 +190,11 @@ func (p *produce) eachTopic(yield func(*wire.TopicRef, []producePartition) bool)
 	}
 }
 
-// These four make a produce its client's [Batches].
+// These four make a produce its client's [compat.Batches].
 
-func (p *produce) Len() int          { return len(p.partitions) }
-func (p *produce) At(i int) *Attempt { return &p.partitions[i].Attempt }
-func (p *produce) HoldReply()        { p.undecided.Add(1) }
+func (p *produce) Len() int                 { return len(p.partitions) }
+func (p *produce) At(i int) *compat.Attempt { return &p.partitions[i].Attempt }
+func (p *produce) HoldReply()               { p.undecided.Add(1) }
 
 func (p *produce) ReleaseReply() {
 	if p.undecided.Add(-1) == 0 {
@@ -253,7 +254,7 @@ func (p *produce) begin(c *call) {
 			partitions[i].Topic = topic
 		}
 	}
-	p.client = Produce{Request: c.request(), Acks: p.Acks, Transactional: p.transactionalID != "", Batches: p}
+	p.client = compat.Produce{Request: c.request(), Acks: p.Acks, Transactional: p.transactionalID != "", Batches: p}
 	p.route = ProduceRoute{Produce: &p.client, Pause: c.conn.pause}
 	p.client.Begin()
 }
@@ -293,7 +294,7 @@ func (p *produce) accept(partition *producePartition, topic *catalog.Topic) erro
 	return err
 }
 
-func (p *produce) mayExamine(try *Attempt, topic *catalog.Topic) error {
+func (p *produce) mayExamine(try *compat.Attempt, topic *catalog.Topic) error {
 	switch b := batch.First(try.Records); {
 	case p.Acks < -1 || p.Acks > 1:
 		return errBadAcks
@@ -318,7 +319,7 @@ func (p *produce) checkKind(b batch.Batch, topic *catalog.Topic) error {
 }
 
 // admit refuses a sound batch if that keeps its producer's order, or sends the producer to a better broker.
-func (p *produce) admit(try *Attempt, b batch.Batch) error {
+func (p *produce) admit(try *compat.Attempt, b batch.Batch) error {
 	if err := p.client.Admit(try, b); err != nil {
 		return err
 	}
@@ -353,7 +354,7 @@ func (p *produce) applySettings(b batch.Batch, contents batch.Contents, topic *c
 	return p.rewrite(b, topic)
 }
 
-func (p *produce) noteRefusal(try *Attempt) {
+func (p *produce) noteRefusal(try *compat.Attempt) {
 	err := try.Refused
 	if err == ErrStaleMetadata {
 		p.conn.server.metrics.nudgedProducers.Inc()
@@ -512,7 +513,7 @@ func (p *produce) encodeOutcomes(finished bool, throttle time.Duration) {
 			}
 		}
 		if topics == 0 {
-			rest.Encode(&e, p.client.Version, CodeInDoubt) // which makes no client give a batch up, or look for another node
+			rest.Encode(&e, p.client.Version, compat.CodeInDoubt) // which makes no client give a batch up, or look for another node
 		}
 		e.NoTags()
 	}

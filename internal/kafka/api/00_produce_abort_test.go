@@ -14,6 +14,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kmsg"
 	"github.com/twmb/franz-go/pkg/kversion"
 
+	"driftlog/internal/kafka/compat"
 	"driftlog/internal/log/lane"
 	"driftlog/test/known"
 )
@@ -151,7 +152,7 @@ func TestFranzGosAbortDoesNotWaitForATopicThatIsDeletedAsItReconnects(t *testing
 
 // The second refusal has no hint, so the client sends nothing more until Metadata has the topic.
 func TestFranzGosAbortDoesNotWaitForATopicThatIsDeletedAsItAsksForMetadata(t *testing.T) {
-	if !abortOutlastsADeletion(t, ErrStoreSilent, 2, false, false) {
+	if !abortOutlastsADeletion(t, compat.ErrStoreSilent, 2, false, false) {
 		known.Shows(t, "abort-awaits-a-deleted-topic", "the abort did not end")
 	}
 }

@@ -9,6 +9,7 @@ import (
 
 	"driftlog/internal/batch"
 	"driftlog/internal/catalog"
+	"driftlog/internal/kafka/compat"
 	"driftlog/internal/kafka/wire"
 )
 
@@ -33,7 +34,7 @@ func (c *conn) refuseLeftOut(topic *catalog.Topic, bytes int) error {
 	case bytes > limit:
 		c.server.transport.Warn("refusing a batch that is too large for this node's memory: raise --memory, or lower the topic's max.message.bytes",
 			"topic", topic.Name, "bytes", bytes, "limit", limit, "client", c.Host())
-		return Refuse(kerr.MessageTooLarge.Code, fmt.Sprintf("batch is larger than this node has memory for: %d > %d", bytes, limit))
+		return compat.Refuse(kerr.MessageTooLarge.Code, fmt.Sprintf("batch is larger than this node has memory for: %d > %d", bytes, limit))
 	}
 	return errNoRoom
 }

@@ -13,6 +13,7 @@ import (
 	"driftlog/internal/batch"
 	"driftlog/internal/batch/batchtest"
 	"driftlog/internal/format"
+	"driftlog/internal/kafka/compat"
 	"driftlog/internal/log/lane"
 	"driftlog/internal/serve/forward"
 )
@@ -249,7 +250,7 @@ func TestOldFranzGoHearsNothingOfABatchThatItMustSendAgain(t *testing.T) {
 }
 
 func TestFranzGoIsProtectedOnAConnectionWhereItDoesNotNameItself(t *testing.T) {
-	for release, want := range map[string][]int16{"v1.18.1": nil, "v1.20.7": {CodeInDoubt}, "v1.22.4": {CodeRetry}} {
+	for release, want := range map[string][]int16{"v1.18.1": nil, "v1.20.7": {compat.CodeInDoubt}, "v1.22.4": {compat.CodeRetry}} {
 		inVirtualTime(t, Config{}, func(t *testing.T, s *testServer) {
 			s.dialAs("kgo", release).Close()
 			s.fake.change(func() { s.fake.holding = true })
@@ -266,7 +267,7 @@ func TestFranzGoIsProtectedOnAConnectionWhereItDoesNotNameItself(t *testing.T) {
 				t.Errorf("%s gets %v, not %v", release, got, want)
 			}
 			for namesake, got := range map[string][]int16{"an old one": refusals(s.dial(), 7), "one with a name": refusals(s.dialNamed("other"), 11)} {
-				if !slices.Equal(got, []int16{CodeRetry}) {
+				if !slices.Equal(got, []int16{compat.CodeRetry}) {
 					t.Errorf("beside %s, %s of the same host and id gets %v", release, namesake, got)
 				}
 			}

@@ -9,6 +9,7 @@ import (
 	"driftlog/internal/batch"
 	"driftlog/internal/batch/batchtest"
 	"driftlog/internal/format"
+	"driftlog/internal/kafka/compat"
 	"driftlog/internal/kafka/transport"
 	"driftlog/internal/log/lane"
 )
@@ -30,7 +31,7 @@ func TestAClientInsistsByRepeatingItsOldestBatchAndNoEarlierOne(t *testing.T) {
 			s.fake.change(func() { insisted = s.fake.held[0].Insisted })
 			s.fake.stopHolding()
 			receive[*kmsg.ProduceResponse](c, req)
-			time.Sleep(GapPatience * 2 / 3)
+			time.Sleep(compat.GapPatience * 2 / 3)
 			return insisted
 		}
 		for i, step := range []struct {

@@ -9,6 +9,7 @@ import (
 
 	"driftlog/internal/auth"
 	"driftlog/internal/batch/batchtest"
+	"driftlog/internal/kafka/compat"
 	"driftlog/internal/log/lane"
 )
 
@@ -71,7 +72,7 @@ func (s *testServer) refusalsOf(client likeFranzGo) (codes []int16) {
 }
 
 func TestOldFranzGoIsProtectedWhereItsNameAndVersionDoNotTellIt(t *testing.T) {
-	doubtFirst, refused := []int16{CodeInDoubt, CodeRetry}, []int16{CodeRetry, CodeRetry}
+	doubtFirst, refused := []int16{compat.CodeInDoubt, compat.CodeRetry}, []int16{compat.CodeRetry, compat.CodeRetry}
 	for name, c := range map[string]struct {
 		likeFranzGo
 		want []int16
@@ -88,8 +89,8 @@ func TestOldFranzGoIsProtectedWhereItsNameAndVersionDoNotTellIt(t *testing.T) {
 		"1.22.1, with another name":         {likeFranzGo{greeting: 5, software: "checkout", version: "1", produce: 13}, doubtFirst},
 		"1.22.1, with no version":           {likeFranzGo{greeting: 5, software: "kgo", version: "unknown", clientID: "kgo", produce: 13}, doubtFirst},
 		"a new one":                         {likeFranzGo{greeting: 5, software: "kgo", version: "v1.22.4", clientID: "kgo", produce: 13}, refused},
-		"Java, in a high epoch":             {likeFranzGo{greeting: 4, software: "apache-kafka-java", version: "4.0.0", produce: 11, producerEpoch: OldestFranzGosEpoch}, refused},
-		"a namesake, in a high epoch":       {likeFranzGo{produce: 7, hasLeaderEpoch: true, producerEpoch: OldestFranzGosEpoch}, refused},
+		"Java, in a high epoch":             {likeFranzGo{greeting: 4, software: "apache-kafka-java", version: "4.0.0", produce: 11, producerEpoch: compat.OldestFranzGosEpoch}, refused},
+		"a namesake, in a high epoch":       {likeFranzGo{produce: 7, hasLeaderEpoch: true, producerEpoch: compat.OldestFranzGosEpoch}, refused},
 		"a new one, capped":                 {likeFranzGo{greeting: 3, software: "kgo", version: "v1.22.4", clientID: "kgo", produce: 9}, refused},
 		"Java":                              {likeFranzGo{greeting: 4, software: "apache-kafka-java", version: "4.0.0", produce: 11}, refused},
 		"one that counts from 1":            {likeFranzGo{clientID: "kgo", produce: 11, firstID: 1}, refused},
@@ -129,12 +130,12 @@ func TestTheOldestFranzGoIsProtectedUnderAnyClientIDAtANodeThatHasRestarted(t *t
 
 // Its producer began under an earlier build, or has yet to begin.
 func TestTheOldestFranzGoIsProtectedInAnyEpochIfAnEarlierProcessLeftWordOfIt(t *testing.T) {
-	config, later := Config{OldestGreeters: new(OldestGreeters)}, likeFranzGo{clientID: "checkout", produce: 11}
+	config, later := Config{OldestGreeters: new(compat.OldestGreeters)}, likeFranzGo{clientID: "checkout", produce: 11}
 	inVirtualTime(t, config, func(t *testing.T, s *testServer) {
 		s.dialLike(likeFranzGo{greeting: 3, software: "kgo", version: "v1.18.1", clientID: "checkout"})
 	})
 	inVirtualTime(t, config, func(t *testing.T, s *testServer) {
-		if epoch := s.firstEpochOf(later); epoch != OldestFranzGosEpoch {
+		if epoch := s.firstEpochOf(later); epoch != compat.OldestFranzGosEpoch {
 			t.Errorf("it begins in epoch %d", epoch)
 		}
 		if got := s.refusalsOf(later); len(got) > 0 {
@@ -147,7 +148,7 @@ func TestTheOldestFranzGoIsProtectedInAnyEpochIfAnEarlierProcessLeftWordOfIt(t *
 		{greeting: 5, software: "kgo", version: "v1.22.4", clientID: "checkout", produce: 13},
 	} {
 		inVirtualTime(t, config, func(t *testing.T, s *testServer) {
-			if got := s.refusalsOf(namesake); !slices.Equal(got, []int16{CodeRetry, CodeRetry}) {
+			if got := s.refusalsOf(namesake); !slices.Equal(got, []int16{compat.CodeRetry, compat.CodeRetry}) {
 				t.Errorf("%+v is told %v", namesake, got)
 			}
 		})

@@ -10,6 +10,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
 
+	"driftlog/internal/kafka/compat"
 	"driftlog/internal/kafka/transport"
 	"driftlog/internal/log/lane"
 )
@@ -225,10 +226,10 @@ func TestKafkaPythonHasTimeToReadItsLastAcksBeforeItsConnectionEnds(t *testing.T
 		resp := receive[*kmsg.ProduceResponse](c, req)
 		expectCode(t, "the first batch", resp.Topics[0].Partitions[0].ErrorCode, nil)
 		expectCode(t, "the second", resp.Topics[0].Partitions[1].ErrorCode, kerr.NotLeaderForPartition)
-		if pause := time.Duration(resp.ThrottleMillis) * time.Millisecond; pause <= EndGap {
+		if pause := time.Duration(resp.ThrottleMillis) * time.Millisecond; pause <= compat.EndGap {
 			t.Errorf("the client is to pause for %v, so it would send what nobody reads", pause)
 		}
-		time.Sleep(EndGap - time.Millisecond)
+		time.Sleep(compat.EndGap - time.Millisecond)
 		if synctest.Wait(); parted.Load() {
 			t.Error("the stream ended with the ack")
 		}
@@ -247,7 +248,7 @@ func TestKafkaPythonHasTimeToReadAnAckThatLeavesAsItsNodeExits(t *testing.T) {
 		s.fake.stopHolding()
 		expectCode(t, "its batch", c.produced(req)[0].ErrorCode, nil)
 		acked := time.Now()
-		if c.expectClosed(); time.Since(acked) != EndGap {
+		if c.expectClosed(); time.Since(acked) != compat.EndGap {
 			t.Errorf("the connection ended %v after the ack", time.Since(acked))
 		}
 	})

@@ -9,6 +9,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"driftlog/internal/batch/batchtest"
+	"driftlog/internal/kafka/compat"
 	"driftlog/internal/log/lane"
 	"driftlog/test/known"
 )
@@ -23,7 +24,7 @@ func (s *testServer) offer(c *rawClient, sequence int32, outcome error) (reached
 	if reached = s.fake.heldAppends() == 1; reached {
 		s.decide(sequence, outcome, false)
 	}
-	if code := c.produced(req)[0].ErrorCode; !reached && code != CodeRetry {
+	if code := c.produced(req)[0].ErrorCode; !reached && code != compat.CodeRetry {
 		s.t.Errorf("batch %d is refused with %d", sequence, code)
 	} else if reached && outcome == nil {
 		expectCode(s.t, sequence, code, kerr.DuplicateSequenceNumber) // a lone ack
@@ -68,7 +69,7 @@ func TestLibrdkafkasRunUsesNoneOfItsRetries(t *testing.T) {
 			for sequence := int32(5); sequence < 8; sequence++ {
 				got := c.produce(produceRequest(13, "events", sequenced(sequence)))[0]
 				expectCode(t, sequence, got.ErrorCode, kerr.NotLeaderForPartition)
-				if begins := *got.ErrorMessage == ErrBeginsRun.Message; begins != (round == 0) {
+				if begins := *got.ErrorMessage == compat.ErrBeginsRun.Message; begins != (round == 0) {
 					t.Errorf("in round %d, batch %d is told %q", round, sequence, *got.ErrorMessage)
 				}
 			}
@@ -174,7 +175,7 @@ func TestOnlyTheOwnerRefusesATransactionsBatchThatMayHaveOvertakenAnother(t *tes
 					}
 				})
 				s.decide(step.sequence, step.outcome, false)
-				if code := c.produced(req)[0].ErrorCode; step.outcome == nil && code != CodeLoneAck || step.outcome != nil && code != CodeRetry {
+				if code := c.produced(req)[0].ErrorCode; step.outcome == nil && code != compat.CodeLoneAck || step.outcome != nil && code != compat.CodeRetry {
 					t.Errorf("%s: at step %d, batch %d gets %d", name, i, step.sequence, code)
 				}
 			}

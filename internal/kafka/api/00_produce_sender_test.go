@@ -11,6 +11,7 @@ import (
 
 	"driftlog/internal/auth"
 	"driftlog/internal/batch/batchtest"
+	"driftlog/internal/kafka/compat"
 	"driftlog/internal/log/lane"
 )
 
@@ -128,11 +129,11 @@ func TestABatchThatFollowsAFencedOneIsAnswered(t *testing.T) {
 			c.send(req)
 			resp := receive[*kmsg.ProduceResponse](c, req)
 			expectCode(t, "an append", resp.Topics[0].Partitions[0].ErrorCode, kerr.NotLeaderForPartition)
-			if pause := time.Duration(resp.ThrottleMillis) * time.Millisecond; pause <= FenceGrace {
+			if pause := time.Duration(resp.ThrottleMillis) * time.Millisecond; pause <= compat.FenceGrace {
 				t.Errorf("the client is to pause for %v, so it would send more as the connection ends", pause)
 			}
 			s.fake.change(func() { s.fake.appendWith = takeUnlessBarred })
-			time.Sleep(FenceGrace - time.Millisecond)
+			time.Sleep(compat.FenceGrace - time.Millisecond)
 		}
 		c.expectClosed()
 		s.dial().append(eventOf(1))
@@ -168,7 +169,7 @@ func TestAClientWithTheFenceThatGoesOnSendingLosesNoAnswer(t *testing.T) {
 			if err == io.EOF {
 				(<-lingering)()
 				return
-			} else if err != nil || !bytes.Contains(frame, []byte(ErrFenced.Error())) {
+			} else if err != nil || !bytes.Contains(frame, []byte(compat.ErrFenced.Error())) {
 				t.Fatalf("got %q and %v", frame, err)
 			}
 		}
@@ -180,11 +181,11 @@ func TestANodeThatIsToStopPausesJavaWithTheFenceToo(t *testing.T) {
 	inVirtualTime(t, smallNode, func(t *testing.T, s *testServer) {
 		c := s.dialNamed("apache-kafka-java")
 		s.fake.change(func() { s.fake.holding = true })
-		c.write(kmsg.NewRequestFormatter(kmsg.FormatterClientID("checkout,"+FenceMark)).AppendRequest(nil, produceRequest(13, "events", eventOf(1)), 9))
+		c.write(kmsg.NewRequestFormatter(kmsg.FormatterClientID("checkout,"+compat.FenceMark)).AppendRequest(nil, produceRequest(13, "events", eventOf(1)), 9))
 		s.eventually("it is with the lanes", func() bool { return s.fake.heldAppends() == 1 })
 		hushed := make(chan func(), 1)
 		go func() { hushed <- s.PauseProducers(t.Context()) }()
-		if time.Sleep(10 * WireGap); len(hushed) > 0 {
+		if time.Sleep(10 * compat.WireGap); len(hushed) > 0 {
 			t.Error("the node would go on to stop while Java has an append in flight")
 		}
 		s.fake.stopHolding()
@@ -205,7 +206,7 @@ func TestAConnectionThatIsFencedLingersForASecond(t *testing.T) {
 		refused.Waiter.Done()
 		receive[*kmsg.ProduceResponse](c, req)
 		answered := time.Now()
-		if _, err := readFrame(c.Conn); err != io.EOF || time.Since(answered) != FenceGrace+time.Second {
+		if _, err := readFrame(c.Conn); err != io.EOF || time.Since(answered) != compat.FenceGrace+time.Second {
 			t.Errorf("the connection ended with %v after %v", err, time.Since(answered))
 		}
 	})
@@ -258,8 +259,8 @@ func TestABatchArrivedWhenItsRequestBeganTo(t *testing.T) {
 
 // Its key chooses its map, and names it to the owner.
 func TestAClientThatAsksForTheFenceIsOneClientAtAnyAddress(t *testing.T) {
-	for id, want := range map[string]bool{"checkout," + FenceMark: true, FenceMark + ",zone=a": true, "checkout": false} {
-		if same := ClientOf("10.0.0.1", id) == ClientOf("10.0.0.2", id); same != want {
+	for id, want := range map[string]bool{"checkout," + compat.FenceMark: true, compat.FenceMark + ",zone=a": true, "checkout": false} {
+		if same := compat.ClientOf("10.0.0.1", id) == compat.ClientOf("10.0.0.2", id); same != want {
 			t.Errorf("%q at two addresses is one client: %v", id, same)
 		}
 	}
@@ -269,7 +270,7 @@ func TestAnyClientMayAskForTheFence(t *testing.T) {
 	inVirtualTime(t, smallNode, func(t *testing.T, s *testServer) {
 		c := s.dialNamed("librdkafka")
 		s.fake.change(func() { s.fake.holding = true })
-		c.write(kmsg.NewRequestFormatter(kmsg.FormatterClientID("checkout,"+FenceMark)).AppendRequest(nil, produceRequest(13, "events", eventOf(1)), 9))
+		c.write(kmsg.NewRequestFormatter(kmsg.FormatterClientID("checkout,"+compat.FenceMark)).AppendRequest(nil, produceRequest(13, "events", eventOf(1)), 9))
 		s.eventually("it is with the lanes", func() bool { return s.fake.heldAppends() == 1 })
 		s.fake.change(func() {
 			if sender := s.fake.held[0].Sender; sender.Spared {
@@ -287,7 +288,7 @@ func TestOneUserCannotFenceAnotherByTakingItsID(t *testing.T) {
 		s.grant(auth.Write, auth.Topic("events"))
 		s.fake.change(func() { s.fake.holding = true })
 		for i, user := range []string{"root", "root", "clerk"} {
-			s.loginAs(user).write(kmsg.NewRequestFormatter(kmsg.FormatterClientID("checkout,"+FenceMark)).AppendRequest(nil, produceRequest(13, "events", eventOf(1)), 9))
+			s.loginAs(user).write(kmsg.NewRequestFormatter(kmsg.FormatterClientID("checkout,"+compat.FenceMark)).AppendRequest(nil, produceRequest(13, "events", eventOf(1)), 9))
 			s.eventually("it is with the lanes", func() bool { return s.fake.heldAppends() == i+1 })
 		}
 		s.fake.change(func() {

@@ -7,6 +7,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"driftlog/internal/batch/batchtest"
+	"driftlog/internal/kafka/compat"
 	"driftlog/internal/kafka/wire"
 )
 
@@ -17,7 +18,7 @@ func TestAnIdempotentProducerThatItsMapSendsElsewhereIsNudgedEverMoreSeldom(t *t
 			c, req := s.dialAs("kgo", "v1.22.4"), produceRequest(11, "events", batch)
 			req.Topics[0].Partitions[0].Partition = partition
 			for began := time.Now(); time.Since(began) < 90*time.Second; time.Sleep(time.Second / 2) {
-				if got := c.produce(req)[0]; got.ErrorCode == CodeRetry && isOnlyTheFirstHinted(len(at), got.CurrentLeader) {
+				if got := c.produce(req)[0]; got.ErrorCode == compat.CodeRetry && isOnlyTheFirstHinted(len(at), got.CurrentLeader) {
 					at = append(at, time.Since(began))
 				} else if got.ErrorCode != 0 {
 					t.Fatalf("got %+v", got)

@@ -6,16 +6,17 @@ import (
 	"github.com/twmb/franz-go/pkg/kerr"
 
 	"driftlog/internal/auth"
+	"driftlog/internal/kafka/compat"
 	"driftlog/internal/kafka/wire"
 	"driftlog/internal/log/lane"
 	"driftlog/internal/log/part"
 )
 
 var (
-	errHalfTransactional = Refuse(kerr.InvalidRecord.Code, "a batch must be transactional if its request has a transactional id, and only then")
-	errLongID            = Refuse(kerr.InvalidRecord.Code, fmt.Sprintf("a transactional id may have %d bytes", part.MaxIDBytes))
-	errUnackedPart       = Refuse(kerr.InvalidRequiredAcks.Code, "a transaction needs acks")
-	errPartDenied        = Refuse(kerr.TransactionalIDAuthorizationFailed.Code, "no ACL allows writing with this transactional id")
+	errHalfTransactional = compat.Refuse(kerr.InvalidRecord.Code, "a batch must be transactional if its request has a transactional id, and only then")
+	errLongID            = compat.Refuse(kerr.InvalidRecord.Code, fmt.Sprintf("a transactional id may have %d bytes", part.MaxIDBytes))
+	errUnackedPart       = compat.Refuse(kerr.InvalidRequiredAcks.Code, "a transaction needs acks")
+	errPartDenied        = compat.Refuse(kerr.TransactionalIDAuthorizationFailed.Code, "no ACL allows writing with this transactional id")
 )
 
 // forbidden is why none of a transactional request's batches may be stored, if none may.

@@ -13,6 +13,7 @@ import (
 	"driftlog/internal/auth"
 	"driftlog/internal/batch/batchtest"
 	"driftlog/internal/format"
+	"driftlog/internal/kafka/compat"
 	"driftlog/internal/kafka/wire"
 	"driftlog/internal/log/lane"
 	"driftlog/internal/log/part"
@@ -151,7 +152,7 @@ func TestAbortsAreListedAsAReaderMeetsThem(t *testing.T) {
 	aborts := []format.Abort{{Producer: 2, First: 12, Marker: 14}, {Producer: 2, First: 15, Marker: 16}, {Producer: 1, First: 0, Marker: 17},
 		{Producer: 3, First: 5, Marker: 18}, {Producer: 4, First: 1, Marker: 30}}
 	want := []format.Abort{aborts[3], aborts[0], aborts[2], aborts[1], aborts[4]}
-	if got := AbortsInOrderMet(aborts, [][]byte{data}); !slices.Equal(got, want) {
+	if got := compat.AbortsInOrderMet(aborts, [][]byte{data}); !slices.Equal(got, want) {
 		t.Errorf("got %v, want %v", got, want)
 	}
 }

@@ -17,6 +17,7 @@ import (
 	"driftlog/internal/auth"
 	"driftlog/internal/batch"
 	"driftlog/internal/format"
+	"driftlog/internal/kafka/compat"
 	"driftlog/internal/kafka/transport"
 	"driftlog/internal/kafka/wire"
 	"driftlog/internal/log/lane"
@@ -48,7 +49,7 @@ type fetch struct {
 	splices    []transport.Splice
 
 	// client decides what this kind of client is told, and route whether it is sent to another broker.
-	client Fetch
+	client compat.Fetch
 	route  FetchRoute
 }
 
@@ -96,7 +97,7 @@ func (s *Server) startFetch(c *call, body []byte) error {
 func (f *fetch) run() {
 	c := f.call
 	c.AwaitTurn()
-	f.client = Fetch{Request: c.request(), Sessionless: f.SessionEpoch == wire.NoSessionEpoch}
+	f.client = compat.Fetch{Request: c.request(), Sessionless: f.SessionEpoch == wire.NoSessionEpoch}
 	f.route = FetchRoute{Request: f.client.Request, Rack: f.Rack}
 	f.client.Begin()
 	f.MaxBytes = min(f.MaxBytes, max(c.conn.NextPortion(), f.MinBytes))
@@ -186,7 +187,7 @@ func (f *fetch) redirect() {
 
 func (p *fetchPartition) follow(r Redirect) {
 	if r.Refused {
-		p.code, p.hint = CodeRetry, r.Leader
+		p.code, p.hint = compat.CodeRetry, r.Leader
 	}
 	if r.Preferred {
 		p.preferred = preferredReplica{true, r.Replica, offsetsOf(p.read)}
@@ -327,13 +328,13 @@ func (f *fetch) setErrorCodes(inSession bool) {
 	carriesOn := inSession || slices.ContainsFunc(f.reads, func(r lane.Read) bool { return r.Bytes > 0 })
 	for _, p := range f.partitions {
 		if p.read != nil && p.read.Err == nil && p.read.End < 0 && !(carriesOn && f.client.LeavesEndOpen(p.read)) {
-			p.code = CodeRetry // there is no end to tell of yet
+			p.code = compat.CodeRetry // there is no end to tell of yet
 		}
 		if p.read == nil || p.read.Err == nil {
 			continue
 		}
 		err := p.read.Err
-		p.code = PartitionCode(err)
+		p.code = compat.PartitionCode(err)
 		if misdirected(err) {
 			p.follow(f.call.conn.route.RedirectRead(&f.route, p.read))
 		}
@@ -355,7 +356,7 @@ func (f *fetch) withholdRevoked() {
 	finder := f.call.conn.cachedTopicFinder(auth.Read)
 	for _, p := range f.partitions {
 		if _, code := finder.partition(p.Topic, p.Index); !caughtUp {
-			p.code, p.hint, p.preferred = CodeRetry, wire.LeaderHint{}, preferredReplica{}
+			p.code, p.hint, p.preferred = compat.CodeRetry, wire.LeaderHint{}, preferredReplica{}
 		} else if code == codeTopicDenied {
 			p.code, p.hint, p.preferred = code, wire.LeaderHint{}, preferredReplica{}
 		}

@@ -5,6 +5,7 @@ import (
 
 	"github.com/twmb/franz-go/pkg/kerr"
 
+	"driftlog/internal/kafka/compat"
 	"driftlog/internal/timing"
 )
 
@@ -27,7 +28,7 @@ func (f *fetch) refuseWhole() int16 {
 func (f *fetch) isInVain() (refused bool) {
 	for _, p := range f.partitions {
 		leads := p.preferred.taken || p.hint.Known && p.hint.LeaderEpoch > p.LeaderEpoch
-		if p.read == nil || p.read.Bytes > 0 || leads || p.code != 0 && p.code != CodeRetry {
+		if p.read == nil || p.read.Bytes > 0 || leads || p.code != 0 && p.code != compat.CodeRetry {
 			return false
 		}
 		refused = refused || p.code != 0

@@ -10,6 +10,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"driftlog/internal/format"
+	"driftlog/internal/kafka/compat"
 	"driftlog/internal/kafka/wire"
 	"driftlog/internal/log/lane"
 )
@@ -137,7 +138,7 @@ func TestAReaderThatItsMapSendsElsewhereIsNudgedEverMoreSeldom(t *testing.T) {
 				if maps.DeleteFunc(got, func(_ int32, p kmsg.FetchResponseTopicPartition) bool { return p.ErrorCode == 0 }); len(got) == 0 {
 					continue
 				}
-				if got[1].ErrorCode != CodeRetry || (got[1].PreferredReadReplica == otherBroker.ID) != (len(got) > 1) {
+				if got[1].ErrorCode != compat.CodeRetry || (got[1].PreferredReadReplica == otherBroker.ID) != (len(got) > 1) {
 					t.Errorf("with rack %q, nudge %d refuses %+v", rack, len(at)+1, got)
 				}
 				refusals, at = append(refusals, len(got)), append(at, time.Since(began))

@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"driftlog/internal/batch"
+	"driftlog/internal/kafka/compat"
 	"driftlog/internal/log/lane"
 )
 
@@ -24,7 +25,7 @@ func (f *fetch) topUp() {
 	if !f.client.WantsTopUp() || len(f.reads) < len(f.partitions) {
 		return
 	}
-	charged, deadline := c.Charged(), c.Arrived()+min(f.MaxWait, MaxTopUpWait)
+	charged, deadline := c.Charged(), c.Arrived()+min(f.MaxWait, compat.MaxTopUpWait)
 	defer c.LowerCharge(charged)
 	for least := minScraps; f.server.now() < deadline; least = 1 {
 		scraps, held := f.scraps()
@@ -47,7 +48,7 @@ func (f *fetch) scraps() (scraps []*lane.Read, held int) {
 		if r.Err != nil || r.Bytes > r.MaxBytes/2 {
 			return nil, 0
 		}
-		if held += r.Bytes; NextOffset(r) < r.Limit() && len(r.Aborts) == 0 { // lists of two moments need not agree
+		if held += r.Bytes; compat.NextOffset(r) < r.Limit() && len(r.Aborts) == 0 { // lists of two moments need not agree
 			scraps = append(scraps, r)
 		}
 	}
@@ -58,7 +59,7 @@ func (f *fetch) scraps() (scraps []*lane.Read, held int) {
 func (f *fetch) readOn(scraps []*lane.Read, room int) (changed <-chan struct{}, gained, ok bool) {
 	sequels := make([]lane.Read, len(scraps))
 	for i, r := range scraps {
-		sequels[i] = lane.Read{Partition: r.Partition, LeaderEpoch: r.LeaderEpoch, Offset: NextOffset(r), MaxBytes: r.MaxBytes - r.Bytes, Consumer: r.Consumer, Committed: r.Committed}
+		sequels[i] = lane.Read{Partition: r.Partition, LeaderEpoch: r.LeaderEpoch, Offset: compat.NextOffset(r), MaxBytes: r.MaxBytes - r.Bytes, Consumer: r.Consumer, Committed: r.Committed}
 	}
 	ctx, cancel := f.call.conn.storeContext()
 	defer cancel()

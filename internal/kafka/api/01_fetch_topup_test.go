@@ -10,6 +10,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"driftlog/internal/format"
+	"driftlog/internal/kafka/compat"
 	"driftlog/internal/log/lane"
 )
 
@@ -81,7 +82,7 @@ func TestAReaderThatKeepsAskingIsNotToppedUp(t *testing.T) {
 			s.fake.change(func() { s.fake.loading[events(i)] = i > 0 })
 		}
 		c := s.dial()
-		for _, want := range []time.Duration{MaxTopUpWait, 0} {
+		for _, want := range []time.Duration{compat.MaxTopUpWait, 0} {
 			began := time.Now()
 			if c.fetch(longPoll(make([]int64, partitions)...)); time.Since(began) != want {
 				t.Errorf("it waited %v, want %v", time.Since(began), want)

@@ -5,6 +5,7 @@ import (
 
 	"driftlog/internal/batch"
 	"driftlog/internal/format"
+	"driftlog/internal/kafka/compat"
 	"driftlog/internal/kafka/transport"
 	"driftlog/internal/kafka/wire"
 )
@@ -85,7 +86,7 @@ func (e *fetchEncoder) partition(p *fetchPartition) {
 	}
 	var aborts []format.Abort
 	if len(batches) > 0 {
-		aborts = AbortsInOrderMet(p.read.Aborts, batches)
+		aborts = compat.AbortsInOrderMet(p.read.Aborts, batches)
 	}
 	e.Length(len(aborts))
 	for _, abort := range aborts {

@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"driftlog/internal/kafka/compat"
 )
 
 // wantsRevocation has a second member join, and returns whether the first is then told to give some partition up.
@@ -35,7 +37,7 @@ func TestLibrdkafkaKeepsItsPartitionsWhileSomeNodeKeepsItWaitingForAnOffset(t *t
 			s.fake.change(func() { s.fake.storeDown = true })
 			for range 3 {
 				ask[*kmsg.ListOffsetsResponse](asker, &kmsg.ListOffsetsRequest{Version: 7, Topics: []kmsg.ListOffsetsRequestTopic{{
-					Topic: "events", Partitions: []kmsg.ListOffsetsRequestTopicPartition{{CurrentLeaderEpoch: NoLeaderEpoch, Timestamp: earliestTimestamp}},
+					Topic: "events", Partitions: []kmsg.ListOffsetsRequestTopicPartition{{CurrentLeaderEpoch: compat.NoLeaderEpoch, Timestamp: earliestTimestamp}},
 				}}})
 			}
 			s.fake.change(func() { s.fake.storeDown = false })

@@ -16,6 +16,7 @@ import (
 	"driftlog/internal/auth"
 	"driftlog/internal/catalog"
 	"driftlog/internal/format"
+	"driftlog/internal/kafka/compat"
 	"driftlog/internal/kafka/wire"
 	"driftlog/internal/timing"
 )
@@ -189,7 +190,7 @@ func (s *Server) findTopics(ctx context.Context, refs []wire.TopicRef) (found []
 		switch {
 		case topic == nil && !ref.ByID && !catalog.IsLegalName(ref.Name):
 			code = kerr.InvalidTopicException.Code
-		case code == CodeRetry:
+		case code == compat.CodeRetry:
 			code = kerr.LeaderNotAvailable.Code
 		}
 		found = append(found, foundTopic{ref, topic, code})
@@ -238,7 +239,7 @@ func (v *routeView) partition(topic *catalog.Topic, index int32) kmsg.MetadataRe
 	}
 	p := kmsg.MetadataResponseTopicPartition{Partition: index, Leader: -1, LeaderEpoch: leaderEpoch}
 	if !ok {
-		self := v.list(v.routes.Self()) // see [Conn.SeesRacks]
+		self := v.list(v.routes.Self()) // see [compat.Conn.SeesRacks]
 		p.ErrorCode, p.Replicas, p.ISR = kerr.LeaderNotAvailable.Code, self, self
 		return p
 	}

@@ -9,6 +9,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"driftlog/internal/format"
+	"driftlog/internal/kafka/compat"
 	"driftlog/internal/kafka/wire"
 	"driftlog/test/known"
 )
@@ -21,7 +22,7 @@ func TestAiokafkaIsNeverToldThatAPartitionHasNoLeader(t *testing.T) {
 	inVirtualTime(t, Config{}, func(t *testing.T, s *testServer) {
 		s.fake.change(func() { s.fake.ownerless = map[format.Partition]bool{events(0): true} })
 		for software, leader := range map[string]int32{"": s.fake.self.ID, "librdkafka": -1, "another": -1} {
-			p := ask[*kmsg.MetadataResponse](s.dialAs(software, "2.0.2"), metadataAt(AiokafkaMetadataVersion, "events")).Topics[0].Partitions[0]
+			p := ask[*kmsg.MetadataResponse](s.dialAs(software, "2.0.2"), metadataAt(compat.AiokafkaMetadataVersion, "events")).Topics[0].Partitions[0]
 			if p.Leader != leader || leader >= 0 && (p.ErrorCode != 0 || !slices.Contains(p.Replicas, leader)) {
 				t.Errorf("%q is told %+v", software, p)
 			}
@@ -33,7 +34,7 @@ func TestAiokafkaIsNeverToldThatAPartitionHasNoLeader(t *testing.T) {
 func TestAiokafkaKeepsTheLeadersOfATopicThatANodeHasNotHeardOf(t *testing.T) {
 	inVirtualTime(t, Config{}, func(t *testing.T, s *testServer) {
 		s.fake.change(func() { s.fake.storeDown = true })
-		if topic := ask[*kmsg.MetadataResponse](s.dialAs("", ""), metadataAt(AiokafkaMetadataVersion, "new")).Topics[0]; topic.ErrorCode != 0 {
+		if topic := ask[*kmsg.MetadataResponse](s.dialAs("", ""), metadataAt(compat.AiokafkaMetadataVersion, "new")).Topics[0]; topic.ErrorCode != 0 {
 			expectCode(t, "the topic", topic.ErrorCode, kerr.LeaderNotAvailable)
 			known.Shows(t, "aiokafka-gap", "it is told of no partition")
 		}

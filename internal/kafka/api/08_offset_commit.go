@@ -12,6 +12,7 @@ import (
 
 	"driftlog/internal/auth"
 	"driftlog/internal/coordinator/group"
+	"driftlog/internal/kafka/compat"
 	"driftlog/internal/kafka/wire"
 )
 
@@ -42,7 +43,7 @@ func (s *Server) offsetCommit(c *call, req *kmsg.OffsetCommitRequest) {
 		for i, asked := range topic.Partitions {
 			p, code := finder.partition(ref, asked.Partition)
 			outcomes[i].Partition, outcomes[i].ErrorCode = asked.Partition, groupTopicCode(code)
-			if asked.LeaderEpoch > NoLeaderEpoch && req.Version >= commitEpochVersion {
+			if asked.LeaderEpoch > compat.NoLeaderEpoch && req.Version >= commitEpochVersion {
 				c.conn.client.NoteCommittedEpoch()
 			}
 			if code == 0 {
@@ -72,8 +73,8 @@ func (s *Server) offsetCommit(c *call, req *kmsg.OffsetCommitRequest) {
 		}
 		err = c.conn.coordinatorError(err)
 		for i, code := range codes {
-			if *code = GroupCode(err); err == nil {
-				*code = GroupCode(errs[i])
+			if *code = compat.GroupCode(err); err == nil {
+				*code = compat.GroupCode(errs[i])
 			}
 		}
 		return resp

@@ -14,6 +14,7 @@ import (
 	"driftlog/internal/coordinator/group"
 	"driftlog/internal/coordinator/shard"
 	"driftlog/internal/format"
+	"driftlog/internal/kafka/compat"
 	"driftlog/internal/kafka/wire"
 )
 
@@ -31,7 +32,7 @@ type (
 	fetchedPartition = kmsg.OffsetFetchResponseGroupTopicPartition
 )
 
-var noCommit = group.Commit{Offset: -1, LeaderEpoch: NoLeaderEpoch}
+var noCommit = group.Commit{Offset: -1, LeaderEpoch: compat.NoLeaderEpoch}
 
 // askedGroups has each group once.
 func askedGroups(req *kmsg.OffsetFetchRequest) []askedGroup {
@@ -73,7 +74,7 @@ func (s *Server) offsetFetch(ctx context.Context, req *kmsg.OffsetFetchRequest) 
 	serial := c.committing.begin(s.now())
 	c.client.BeginOffsetFetch(s.now())
 	commits, errs := s.fetchCommits(ctx, groups, byID, req.RequireStable)
-	refused := slices.ContainsFunc(errs, func(err error) bool { return kerr.IsRetriable(kerr.ErrorForCode(GroupCode(err))) })
+	refused := slices.ContainsFunc(errs, func(err error) bool { return kerr.IsRetriable(kerr.ErrorForCode(compat.GroupCode(err))) })
 	unstable := len(groups) == 1 && slices.ContainsFunc(commits[0], func(commit group.Commit) bool { return commit.Unstable })
 	c.client.EndOffsetFetch(s.now(), refused, unstable)
 	// Sarama and aiokafka ask about one partition after another as they start. A monitor may too, and is in no hurry.

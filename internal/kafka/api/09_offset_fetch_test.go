@@ -6,6 +6,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
 
+	"driftlog/internal/kafka/compat"
 	"driftlog/internal/timing"
 )
 
@@ -26,7 +27,7 @@ func TestLibrdkafkaIsToldToAskAgainAboutEachPartitionOfAFailedOffsetFetch(t *tes
 	expectCode(t, 7, old.ErrorCode, kerr.KafkaStorageError)
 	expectCode(t, 9, recent.ErrorCode, kerr.KafkaStorageError)
 	for _, p := range []fetchedPartition{fetchedPartition(old.Topics[0].Partitions[0]), recent.Topics[0].Partitions[0]} {
-		if p.ErrorCode != kerr.UnstableOffsetCommit.Code || p.Offset != StoredOffset {
+		if p.ErrorCode != kerr.UnstableOffsetCommit.Code || p.Offset != compat.StoredOffset {
 			t.Errorf("it would not ask again after %+v", p)
 		}
 	}

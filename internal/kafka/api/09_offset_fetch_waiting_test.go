@@ -7,6 +7,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"driftlog/internal/coordinator/group"
+	"driftlog/internal/kafka/compat"
 	"driftlog/test/known"
 )
 
@@ -55,7 +56,7 @@ func TestLibrdkafkaIsToldOfNoAssignmentWhileItIsRefusedItsCommits(t *testing.T) 
 				t.Errorf("%s has its commits, and is not told", software)
 			}
 			m.askForCommits(true)
-			if time.Sleep(OffsetFetchBackoff); !m.isToldItsAssignment(t) {
+			if time.Sleep(compat.OffsetFetchBackoff); !m.isToldItsAssignment(t) {
 				t.Errorf("%s has stopped asking, and is not told", software)
 			}
 		})

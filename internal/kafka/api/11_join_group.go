@@ -10,6 +10,7 @@ import (
 
 	"driftlog/internal/auth"
 	"driftlog/internal/coordinator/group"
+	"driftlog/internal/kafka/compat"
 )
 
 const (
@@ -48,7 +49,7 @@ func (s *Server) joinGroup(c *call, req *kmsg.JoinGroupRequest) {
 	respond := func(joined group.Joined, err error) kmsg.Response {
 		switch {
 		case err != nil:
-			return &kmsg.JoinGroupResponse{ErrorCode: GroupCode(err), Generation: group.NoGeneration, MemberID: member}
+			return &kmsg.JoinGroupResponse{ErrorCode: compat.GroupCode(err), Generation: group.NoGeneration, MemberID: member}
 		case joined.Offer:
 			return &kmsg.JoinGroupResponse{ErrorCode: kerr.MemberIDRequired.Code, Generation: group.NoGeneration, MemberID: joined.Member}
 		}

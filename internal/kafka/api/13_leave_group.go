@@ -7,6 +7,7 @@ import (
 
 	"driftlog/internal/auth"
 	"driftlog/internal/coordinator/group"
+	"driftlog/internal/kafka/compat"
 )
 
 const manyLeaversVersion = 3
@@ -26,10 +27,10 @@ func (s *Server) leaveGroup(c *call, req *kmsg.LeaveGroupRequest) {
 		if err == nil && req.Version < manyLeaversVersion {
 			err = errs[0]
 		}
-		resp := &kmsg.LeaveGroupResponse{ErrorCode: GroupCode(err)}
+		resp := &kmsg.LeaveGroupResponse{ErrorCode: compat.GroupCode(err)}
 		for i, err := range errs {
 			resp.Members = append(resp.Members, kmsg.LeaveGroupResponseMember{
-				MemberID: req.Members[i].MemberID, InstanceID: req.Members[i].InstanceID, ErrorCode: GroupCode(err),
+				MemberID: req.Members[i].MemberID, InstanceID: req.Members[i].InstanceID, ErrorCode: compat.GroupCode(err),
 			})
 		}
 		return resp

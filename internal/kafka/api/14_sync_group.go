@@ -9,6 +9,7 @@ import (
 
 	"driftlog/internal/auth"
 	"driftlog/internal/coordinator/group"
+	"driftlog/internal/kafka/compat"
 )
 
 func (s *Server) weighSync(_ *call, req *kmsg.SyncGroupRequest) int {
@@ -29,7 +30,7 @@ func (s *Server) syncGroup(c *call, req *kmsg.SyncGroupRequest) {
 	pending := ifAllowed(c.caller(), auth.Read, req.Group, c.groups().Sync, sync)
 	replyAfterRebalance(c, pending, func(synced group.Synced, err error) kmsg.Response {
 		return &kmsg.SyncGroupResponse{
-			ErrorCode: GroupCode(err), MemberAssignment: synced.Assignment,
+			ErrorCode: compat.GroupCode(err), MemberAssignment: synced.Assignment,
 			ProtocolType: nullIfEmpty(synced.ProtocolType), Protocol: nullIfEmpty(synced.Protocol),
 		}
 	})

@@ -12,6 +12,7 @@ import (
 	"driftlog/internal/auth"
 	"driftlog/internal/coordinator/group"
 	"driftlog/internal/coordinator/shard"
+	"driftlog/internal/kafka/compat"
 )
 
 // deadGroupIsErrorVersion is the first in which a missing group is more than a state.
@@ -28,7 +29,7 @@ func (s *Server) describeGroups(ctx context.Context, req *kmsg.DescribeGroupsReq
 	}, func(name string, description group.Description, err error) {
 		outcome := kmsg.DescribeGroupsResponseGroup{
 			Group: name, State: description.State, ProtocolType: description.ProtocolType, Protocol: description.Protocol,
-			ErrorCode: GroupCode(err), AuthorizedOperations: authorizedOperations(ctx, req.IncludeAuthorizedOperations, auth.Group(name)),
+			ErrorCode: compat.GroupCode(err), AuthorizedOperations: authorizedOperations(ctx, req.IncludeAuthorizedOperations, auth.Group(name)),
 		}
 		if errors.Is(err, kerr.GroupIDNotFound) {
 			outcome.State, outcome.ErrorMessage = "Dead", new("Group "+name+" not found.")

@@ -9,6 +9,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"driftlog/internal/auth"
+	"driftlog/internal/kafka/compat"
 	"driftlog/internal/kafka/wire"
 	"driftlog/internal/log/lane"
 )
@@ -35,7 +36,7 @@ func (s *Server) deleteRecords(ctx context.Context, req *kmsg.DeleteRecordsReque
 	}
 	s.backend.DeleteRecords(ctx, deletions)
 	for i, deletion := range deletions {
-		if answers[i].ErrorCode = PartitionCode(deletion.Err); deletion.Err == nil {
+		if answers[i].ErrorCode = compat.PartitionCode(deletion.Err); deletion.Err == nil {
 			answers[i].LowWatermark = deletion.Start
 		}
 	}

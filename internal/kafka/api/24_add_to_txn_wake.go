@@ -6,16 +6,17 @@ import (
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"driftlog/internal/coordinator/transaction"
+	"driftlog/internal/kafka/compat"
 )
 
-// This file has the timers that wake a producer which is stuck after AddOffsetsToTxn: see [Conn.NeedsWaking].
+// This file has the timers that wake a producer which is stuck after AddOffsetsToTxn: see [compat.Conn.NeedsWaking].
 
 // awaitOffsets spares a producer that is only slow to commit: each new connection lengthens its wait before the next.
 func (c *conn) awaitOffsets(id string) {
 	if !c.client.NeedsWaking() {
 		return
 	}
-	c.setAlarm(time.AfterFunc(OffsetsPatience, func() {
+	c.setAlarm(time.AfterFunc(compat.OffsetsPatience, func() {
 		select {
 		case <-c.Ending(): // it has dropped all its brokers, or is dead
 		default:
@@ -35,7 +36,7 @@ func (c *conn) wakeAgain() {
 	if !c.client.NeedsWaking() {
 		return
 	}
-	c.setAlarm(time.AfterFunc(SilencePatience, func() {
+	c.setAlarm(time.AfterFunc(compat.SilencePatience, func() {
 		if now := c.server.now(); c.client.IsBeingWoken(now) || c.server.mayInheritSleepers(now) {
 			c.Finish()
 		}
@@ -45,7 +46,7 @@ func (c *conn) wakeAgain() {
 // mayInheritSleepers is true just after some node has gone, since that may have been the one to wake them.
 func (s *Server) mayInheritSleepers(now instant) bool {
 	at, ok := s.nodes.LastDeparture()
-	return ok && now-at < WakingTime && s.config.Transactions.Census().Open > 0
+	return ok && now-at < compat.WakingTime && s.config.Transactions.Census().Open > 0
 }
 
 // noteAwake stops the alarm at any request that a sleeper would not send to its transaction's coordinator, such as EndTxn.

@@ -9,12 +9,13 @@ import (
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"driftlog/internal/format"
+	"driftlog/internal/kafka/compat"
 	"driftlog/internal/log/part"
 )
 
 // staysOpen waits for longer than any alarm.
 func (c *rawClient) staysOpen() bool {
-	c.SetReadDeadline(time.Now().Add(SilencePatience * 3 / 2))
+	c.SetReadDeadline(time.Now().Add(compat.SilencePatience * 3 / 2))
 	_, err := c.Read(make([]byte, 1))
 	return errors.Is(err, os.ErrDeadlineExceeded)
 }
@@ -92,7 +93,7 @@ func TestASilentConnectionIsClosedIfANodeHasJustGoneAndATransactionIsOpen(t *tes
 			if closed := !s.dialAs("librdkafka", "2.16.0").staysOpen(); closed != (test.gone && test.open) {
 				t.Errorf("%+v: closed %v", test, closed)
 			}
-			time.Sleep(WakingTime)
+			time.Sleep(compat.WakingTime)
 			if !s.dialAs("librdkafka", "2.16.0").staysOpen() {
 				t.Errorf("%+v: connections are closed for too long", test)
 			}

@@ -10,6 +10,7 @@ import (
 	"driftlog/internal/coordinator/group"
 	"driftlog/internal/coordinator/shard"
 	"driftlog/internal/coordinator/transaction"
+	"driftlog/internal/kafka/compat"
 	"driftlog/internal/kafka/wire"
 	"driftlog/internal/log/part"
 )
@@ -64,7 +65,7 @@ func (s *Server) txnOffsetCommit(c *call, req *kmsg.TxnOffsetCommitRequest) {
 		shared := c.conn.transactionCode(err, false)
 		for i, code := range codes {
 			if *code = shared; err == nil {
-				*code = GroupCode(errs[i])
+				*code = compat.GroupCode(errs[i])
 			}
 		}
 		return resp

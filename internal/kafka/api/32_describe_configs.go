@@ -19,6 +19,7 @@ import (
 	"driftlog/internal/auth"
 	"driftlog/internal/catalog"
 	"driftlog/internal/coordinator/group"
+	"driftlog/internal/kafka/compat"
 	"driftlog/internal/kafka/wire"
 )
 
@@ -72,13 +73,13 @@ func (k resourceKey) check(caller *auth.Session, op auth.Operation) error {
 		}
 	case kmsg.ConfigResourceTypeGroupConfig:
 		if !caller.Allows(op, auth.Group(k.name)) {
-			return Refuse(codeGroupDenied, "no ACL allows this on the group")
+			return compat.Refuse(codeGroupDenied, "no ACL allows this on the group")
 		}
 		if k.name == "" {
-			return Refuse(kerr.InvalidRequest.Code, "a group needs a name")
+			return compat.Refuse(kerr.InvalidRequest.Code, "a group needs a name")
 		}
 	default:
-		return Refuse(kerr.InvalidRequest.Code, "only the settings of topics, brokers and groups are supported")
+		return compat.Refuse(kerr.InvalidRequest.Code, "only the settings of topics, brokers and groups are supported")
 	}
 	return nil
 }
@@ -159,7 +160,7 @@ func (s *Server) describeBroker(id string) ([]describedSetting, error) {
 	brokers := s.newRouteView().brokers
 	i := slices.IndexFunc(brokers, func(b wire.Broker) bool { return strconv.Itoa(int(b.ID)) == id })
 	if i < 0 {
-		return nil, Refuse(kerr.InvalidRequest.Code, "no such broker")
+		return nil, compat.Refuse(kerr.InvalidRequest.Code, "no such broker")
 	}
 	broker := brokers[i]
 	flags := map[string]string{

@@ -10,6 +10,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"driftlog/internal/auth"
+	"driftlog/internal/kafka/compat"
 	"driftlog/internal/kafka/wire"
 )
 
@@ -33,8 +34,8 @@ func (s *Server) alterConfigs(ctx context.Context, req *kmsg.AlterConfigsRequest
 }
 
 var (
-	errOneBroker    = Refuse(kerr.InvalidConfig.Code, "settings for one broker are not supported: a node has flags, and the cluster's are set with --entity-default")
-	errGroupSetting = Refuse(kerr.InvalidConfig.Code, "settings for one group are not supported")
+	errOneBroker    = compat.Refuse(kerr.InvalidConfig.Code, "settings for one broker are not supported: a node has flags, and the cluster's are set with --entity-default")
+	errGroupSetting = compat.Refuse(kerr.InvalidConfig.Code, "settings for one group are not supported")
 )
 
 func (s *Server) configure(finder *topicFinder, key resourceKey, dryRun bool, edit func(overrides map[string]string)) error {

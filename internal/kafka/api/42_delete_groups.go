@@ -10,6 +10,7 @@ import (
 	"driftlog/internal/auth"
 	"driftlog/internal/coordinator/group"
 	"driftlog/internal/coordinator/shard"
+	"driftlog/internal/kafka/compat"
 )
 
 func (s *Server) deleteGroups(ctx context.Context, req *kmsg.DeleteGroupsRequest) kmsg.Response {
@@ -17,7 +18,7 @@ func (s *Server) deleteGroups(ctx context.Context, req *kmsg.DeleteGroupsRequest
 	askAboutEach(ctx, req.Groups, func(name string) shard.Pending[struct{}] {
 		return ifAllowed(callerOf(ctx), auth.Delete, name, callOf(ctx).groups().Delete, group.DeleteRequest{Group: name})
 	}, func(name string, _ struct{}, err error) {
-		resp.Groups = append(resp.Groups, kmsg.DeleteGroupsResponseGroup{Group: name, ErrorCode: GroupCode(err)})
+		resp.Groups = append(resp.Groups, kmsg.DeleteGroupsResponseGroup{Group: name, ErrorCode: compat.GroupCode(err)})
 	})
 	return resp
 }

@@ -10,12 +10,13 @@ import (
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"driftlog/internal/auth"
+	"driftlog/internal/kafka/compat"
 	"driftlog/internal/kafka/wire"
 )
 
 const preferredElection = 0
 
-var errElectionNotNeeded = Refuse(kerr.ElectionNotNeeded.Code, "the partition has its preferred leader")
+var errElectionNotNeeded = compat.Refuse(kerr.ElectionNotNeeded.Code, "the partition has its preferred leader")
 
 // electLeaders answers a request for all partitions with none, as Kafka leaves out those that need no election.
 func (s *Server) electLeaders(ctx context.Context, req *kmsg.ElectLeadersRequest) kmsg.Response {
@@ -47,7 +48,7 @@ func (s *Server) elect(finder *topicFinder, topic string, index int32, kind int8
 	case owned:
 		return errElectionNotNeeded
 	case kind == preferredElection:
-		return Refuse(kerr.PreferredLeaderNotAvailable.Code, ownerless)
+		return compat.Refuse(kerr.PreferredLeaderNotAvailable.Code, ownerless)
 	}
-	return Refuse(kerr.EligibleLeadersNotAvailable.Code, ownerless)
+	return compat.Refuse(kerr.EligibleLeadersNotAvailable.Code, ownerless)
 }

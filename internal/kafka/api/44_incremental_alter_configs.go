@@ -12,6 +12,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"driftlog/internal/auth"
+	"driftlog/internal/kafka/compat"
 )
 
 type settingChange = kmsg.IncrementalAlterConfigsRequestResourceConfig
@@ -58,11 +59,11 @@ func checkChanges(changes []settingChange) error {
 		case repeated[change.Name]:
 			return errRepeated
 		case change.Op < kmsg.IncrementalAlterConfigOpSet || change.Op > kmsg.IncrementalAlterConfigOpSubtract:
-			return Refuse(kerr.InvalidRequest.Code, fmt.Sprintf("operation %d is not known", change.Op))
+			return compat.Refuse(kerr.InvalidRequest.Code, fmt.Sprintf("operation %d is not known", change.Op))
 		case change.Op != kmsg.IncrementalAlterConfigOpDelete && change.Value == nil:
 			return errNullSetting
 		case change.Op >= kmsg.IncrementalAlterConfigOpAppend && !isList:
-			return Refuse(kerr.InvalidConfig.Code, change.Name+" is not a list")
+			return compat.Refuse(kerr.InvalidConfig.Code, change.Name+" is not a list")
 		}
 	}
 	return nil

@@ -11,12 +11,13 @@ import (
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"driftlog/internal/auth"
+	"driftlog/internal/kafka/compat"
 	"driftlog/internal/kafka/wire"
 )
 
 var (
-	errNothingToCancel = Refuse(kerr.NoReassignmentInProgress.Code, "no reassignment is in progress")
-	errNoReassignment  = Refuse(codeUnsupported, "reassignment is not supported: nodes place partitions by themselves, and the store holds the data")
+	errNothingToCancel = compat.Refuse(kerr.NoReassignmentInProgress.Code, "no reassignment is in progress")
+	errNoReassignment  = compat.Refuse(codeUnsupported, "reassignment is not supported: nodes place partitions by themselves, and the store holds the data")
 )
 
 func (s *Server) listPartitionReassignments(ctx context.Context, _ *kmsg.ListPartitionReassignmentsRequest) kmsg.Response {

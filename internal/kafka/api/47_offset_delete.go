@@ -9,13 +9,14 @@ import (
 
 	"driftlog/internal/auth"
 	"driftlog/internal/coordinator/group"
+	"driftlog/internal/kafka/compat"
 	"driftlog/internal/kafka/wire"
 )
 
 func (s *Server) offsetDelete(ctx context.Context, req *kmsg.OffsetDeleteRequest) kmsg.Response {
 	finder := s.newTopicFinder(ctx, auth.Read)
 	if err := finder.refresh(); err != nil {
-		return &kmsg.OffsetDeleteResponse{ErrorCode: GroupCode(err)}
+		return &kmsg.OffsetDeleteResponse{ErrorCode: compat.GroupCode(err)}
 	}
 	deletion := group.DeleteCommitsRequest{Group: req.Group}
 	resp := kmsg.NewPtrOffsetDeleteResponse()
@@ -33,10 +34,10 @@ func (s *Server) offsetDelete(ctx context.Context, req *kmsg.OffsetDeleteRequest
 	}
 	errs, err := ifAllowed(callerOf(ctx), auth.Delete, req.Group, callOf(ctx).groups().DeleteCommits, deletion).Wait(ctx)
 	if err != nil {
-		return &kmsg.OffsetDeleteResponse{ErrorCode: GroupCode(err)}
+		return &kmsg.OffsetDeleteResponse{ErrorCode: compat.GroupCode(err)}
 	}
 	for i, err := range errs {
-		*codes[i] = GroupCode(err)
+		*codes[i] = compat.GroupCode(err)
 	}
 	return resp
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"driftlog/internal/auth"
+	"driftlog/internal/kafka/compat"
 	"driftlog/internal/kafka/wire"
 	"driftlog/internal/log/lane"
 )
@@ -56,7 +57,7 @@ func (s *Server) describeProducers(ctx context.Context, req *kmsg.DescribeProduc
 	s.backend.DescribeProducers(ctx, questions)
 	now := time.Now()
 	for i, answered := range questions {
-		answers[i].ErrorCode = PartitionCode(answered.Err)
+		answers[i].ErrorCode = compat.PartitionCode(answered.Err)
 		for _, p := range answered.Producers {
 			active := kmsg.DescribeProducersResponseTopicPartitionActiveProducer{
 				ProducerID: p.ID, ProducerEpoch: int32(p.Epoch), LastSequence: p.LastSequence, LastTimestamp: -1, CurrentTxnStartOffset: p.OpenFrom,

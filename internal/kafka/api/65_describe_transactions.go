@@ -12,6 +12,7 @@ import (
 	"driftlog/internal/coordinator/shard"
 	"driftlog/internal/coordinator/transaction"
 	"driftlog/internal/format"
+	"driftlog/internal/kafka/compat"
 )
 
 func (s *Server) weighParts(_ *call, req *kmsg.DescribeTransactionsRequest) (bytes int) {
@@ -28,7 +29,7 @@ func (s *Server) describeTransactions(ctx context.Context, req *kmsg.DescribeTra
 	}
 	askAboutEach(ctx, req.TransactionalIDs, ask, func(id string, d transaction.Description, err error) {
 		resp.TransactionStates = append(resp.TransactionStates, kmsg.DescribeTransactionsResponseTransactionState{
-			ErrorCode: GroupCode(err), TransactionalID: id, State: d.State, TimeoutMillis: int32(d.Timeout.Milliseconds()),
+			ErrorCode: compat.GroupCode(err), TransactionalID: id, State: d.State, TimeoutMillis: int32(d.Timeout.Milliseconds()),
 			StartTimestamp: d.Began, ProducerID: d.Epoch.ProducerID, ProducerEpoch: d.Epoch.Number, Topics: s.transactionTopics(caller, d.Partitions),
 		})
 	})

@@ -10,6 +10,7 @@ import (
 
 	"driftlog/internal/auth"
 	"driftlog/internal/coordinator/group"
+	"driftlog/internal/kafka/compat"
 )
 
 // weighStanding lets a heartbeat that says nothing new go ahead. That brings an assignment only until its member has it.
@@ -75,7 +76,7 @@ func mayDescribeAll(caller *auth.Session, topics []string) bool {
 
 func standingResponse(standing group.Standing, err error) *kmsg.ConsumerGroupHeartbeatResponse {
 	if err != nil {
-		return &kmsg.ConsumerGroupHeartbeatResponse{ErrorCode: GroupCode(err), ErrorMessage: new(messageOf(err))}
+		return &kmsg.ConsumerGroupHeartbeatResponse{ErrorCode: compat.GroupCode(err), ErrorMessage: new(messageOf(err))}
 	}
 	resp := &kmsg.ConsumerGroupHeartbeatResponse{
 		MemberID: &standing.Member, MemberEpoch: standing.Epoch,

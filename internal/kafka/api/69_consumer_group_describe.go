@@ -13,6 +13,7 @@ import (
 	"driftlog/internal/auth"
 	"driftlog/internal/coordinator/group"
 	"driftlog/internal/coordinator/shard"
+	"driftlog/internal/kafka/compat"
 )
 
 const consumerMemberType = 1 // as opposed to a classic member, which a group here never mixes in
@@ -30,7 +31,7 @@ func (s *Server) consumerGroupDescribe(ctx context.Context, req *kmsg.ConsumerGr
 			description, err = group.ConsumerDescription{}, kerr.TopicAuthorizationFailed
 		}
 		outcome := kmsg.ConsumerGroupDescribeResponseGroup{
-			ErrorCode: GroupCode(err), ErrorMessage: nullIfEmpty(messageOf(err)),
+			ErrorCode: compat.GroupCode(err), ErrorMessage: nullIfEmpty(messageOf(err)),
 			Group: name, State: description.State, Epoch: description.Epoch, AssignmentEpoch: description.Epoch,
 			AssignorName: description.Assignor, AuthorizedOperations: authorizedOperations(ctx, req.IncludeAuthorizedOperations, auth.Group(name)),
 		}

@@ -11,14 +11,15 @@ import (
 
 	"driftlog/internal/auth"
 	"driftlog/internal/coordinator/shard"
+	"driftlog/internal/kafka/compat"
 )
 
 var (
 	codeTopicDenied = kerr.TopicAuthorizationFailed.Code
 	codeGroupDenied = kerr.GroupAuthorizationFailed.Code
 
-	errTopicDenied   = Refuse(codeTopicDenied, "no ACL allows this on the topic")
-	errClusterDenied = Refuse(kerr.ClusterAuthorizationFailed.Code, "no ACL allows this on the cluster")
+	errTopicDenied   = compat.Refuse(codeTopicDenied, "no ACL allows this on the topic")
+	errClusterDenied = compat.Refuse(kerr.ClusterAuthorizationFailed.Code, "no ACL allows this on the cluster")
 )
 
 const operationsOmitted = math.MinInt32

@@ -3,13 +3,15 @@ package api
 import (
 	"github.com/twmb/franz-go/pkg/kerr"
 	"golang.org/x/sync/errgroup"
+
+	"driftlog/internal/kafka/compat"
 )
 
 // This file is what the APIs that change topics share.
 
 var (
-	errRepeated    = Refuse(kerr.InvalidRequest.Code, "the request names this more than once")
-	errNullSetting = Refuse(kerr.InvalidConfig.Code, "a setting needs a value")
+	errRepeated    = compat.Refuse(kerr.InvalidRequest.Code, "the request names this more than once")
+	errNullSetting = compat.Refuse(kerr.InvalidConfig.Code, "a setting needs a value")
 )
 
 // repeats returns the keys that more than one item has. Kafka refuses all such items.

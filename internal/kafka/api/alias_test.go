@@ -11,6 +11,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"driftlog/internal/batch/batchtest"
+	"driftlog/internal/kafka/compat"
 	"driftlog/internal/kafka/wire"
 )
 
@@ -62,7 +63,7 @@ func TestEachProducerHearsOfASilentNodeInItsOwnWayAndOnce(t *testing.T) {
 				}
 				for _, first := range []bool{true, false} {
 					resp := ask[*kmsg.ProduceResponse](c, produceRequest(11, "events", event))
-					refused := resp.Topics[0].Partitions[0].ErrorCode == CodeRetry
+					refused := resp.Topics[0].Partitions[0].ErrorCode == compat.CodeRetry
 					hasAlias := slices.ContainsFunc(resp.Brokers, func(b kmsg.ProduceResponseBroker) bool { return b.NodeID == otherBroker.ID && b.Host == "self" })
 					mustRebootstrap := ask[*kmsg.MetadataResponse](c, &kmsg.MetadataRequest{Version: 13}).ErrorCode == kerr.RebootstrapRequired.Code
 					if refused != (first && test.refused) || hasAlias != (first && test.hasAlias) || mustRebootstrap != (first && test.mustRebootstrap) {
@@ -122,7 +123,7 @@ func (c *rawClient) hintOf() (refused bool, hosts map[int32]string) {
 		hosts[b.NodeID] = b.Host
 	}
 	code := resp.Topics[0].Partitions[0].ErrorCode
-	return code != 0 && code != CodeLoneAck, hosts
+	return code != 0 && code != compat.CodeLoneAck, hosts
 }
 
 func TestAClientWhoseMapHasNotLedToASilentNodeSeesNothing(t *testing.T) {
@@ -297,7 +298,7 @@ func TestJavaStaysForAWhileAtANodeThatAnswersIfAnotherIsFrozen(t *testing.T) {
 	inVirtualTime(t, Config{}, func(t *testing.T, s *testServer) {
 		member := func(software string) *conn {
 			client := s.clients.Open(nil, time.Now(), s.now())
-			Request{Conn: client, Version: 3}.Recognize(&kmsg.ApiVersionsRequest{ClientSoftwareName: software, ClientSoftwareVersion: "4.4.0"})
+			compat.Request{Conn: client, Version: 3}.Recognize(&kmsg.ApiVersionsRequest{ClientSoftwareName: software, ClientSoftwareVersion: "4.4.0"})
 			return &conn{server: s.Server, route: s.steering.Open(client)}
 		}
 		stays := func(c *conn) bool { return c.coordinatorError(kerr.NotCoordinator) == kerr.CoordinatorLoadInProgress }

@@ -7,6 +7,7 @@ import (
 	"driftlog/internal/auth"
 	"driftlog/internal/catalog"
 	"driftlog/internal/format"
+	"driftlog/internal/kafka/compat"
 	"driftlog/internal/kafka/wire"
 	"driftlog/internal/log/lane"
 )
@@ -80,9 +81,9 @@ type Routes interface {
 	// InCrew reports whether this node owns a lane, or has its seat there.
 	InCrew(lane format.LaneID) bool
 	// Map says to which nodes one client goes in place of a Leader or a Server. It is nil if there are none for any client.
-	Map(client Client) Map
+	Map(client compat.Client) Map
 	// WideNodes are the ids of all that a client's map leads to, in order, if any node wants that map to be wide. Otherwise there are none.
-	WideNodes(client Client) []int32
+	WideNodes(client compat.Client) []int32
 	// Deputies are other nodes that will take a lane's appends in place of this one. There may be none.
 	Deputies(lane format.LaneID) []wire.Broker
 	// Forwards reports whether this node takes appends for lanes that it does not own.

@@ -7,6 +7,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"driftlog/internal/coordinator/deputy"
+	"driftlog/internal/kafka/compat"
 	"driftlog/internal/kafka/transport"
 	"driftlog/internal/kafka/wire"
 	"driftlog/internal/pause"
@@ -91,8 +92,8 @@ func (c *call) count() {
 }
 
 // request is the call, for the packages that decide what its client is told.
-func (c *call) request() Request {
-	return Request{
+func (c *call) request() compat.Request {
+	return compat.Request{
 		Conn: c.conn.client, Key: c.api.key, Version: c.version, CorrelationID: c.correlationID, ClientID: c.clientID,
 		Began: c.Began(), Arrived: c.Arrived(),
 	}

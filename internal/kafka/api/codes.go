@@ -5,12 +5,13 @@ import (
 
 	"driftlog/internal/catalog"
 	"driftlog/internal/format"
+	"driftlog/internal/kafka/compat"
 )
 
 // codeUnsupported refuses what Driftlog does not have. An ACL failure is never given instead.
 var codeUnsupported = kerr.UnsupportedVersion.Code
 
-var adminCodes = []ErrorCode{
+var adminCodes = []compat.ErrorCode{
 	{Err: catalog.ErrTopicExists, Code: kerr.TopicAlreadyExists},
 	{Err: catalog.ErrUnknownTopic, Code: kerr.UnknownTopicOrPartition},
 	{Err: catalog.ErrBadName, Code: kerr.InvalidTopicException},
@@ -37,16 +38,16 @@ func adminOutcome(err error) (int16, *string) {
 	if err == nil {
 		return 0, nil
 	}
-	return CodeIn(adminCodes, err, kerr.RequestTimedOut.Code), new(messageOf(err))
+	return compat.CodeIn(adminCodes, err, kerr.RequestTimedOut.Code), new(messageOf(err))
 }
 
 // topicError turns what a topicFinder says into an error for adminOutcome.
 func topicError(code int16) error {
 	switch code {
-	case CodeRetry:
-		return ErrStoreSilent
+	case compat.CodeRetry:
+		return compat.ErrStoreSilent
 	case codeTopicDenied:
 		return errTopicDenied
 	}
-	return Refuse(code, catalog.ErrUnknownTopic.Error())
+	return compat.Refuse(code, catalog.ErrUnknownTopic.Error())
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"driftlog/internal/auth"
+	"driftlog/internal/kafka/compat"
 	"driftlog/internal/kafka/transport"
 	"driftlog/internal/kafka/wire"
 	"driftlog/internal/timing"
@@ -26,7 +27,7 @@ type conn struct {
 	caller atomic.Pointer[auth.Session]
 
 	// client knows what kind of client it is, route where that should go, and pause what it is told when the node stops.
-	client *Conn
+	client *compat.Conn
 	route  Router
 	pause  *PauseState
 
@@ -96,7 +97,7 @@ func (c *conn) storeContext() (context.Context, context.CancelFunc) {
 	return context.WithTimeout(c.ctx, timing.Request)
 }
 
-// Principal is for [Socket].
+// Principal is for [compat.Socket].
 func (c *conn) Principal() string { return c.caller.Load().Principal() }
 
 // CheckDeadlines ends the connection of a client that is too slow to log in, whose session is over, or that has gone elsewhere.

@@ -15,6 +15,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"driftlog/internal/batch/batchtest"
+	"driftlog/internal/kafka/compat"
 	"driftlog/internal/kafka/transport"
 	"driftlog/internal/kafka/wire"
 )
@@ -126,7 +127,7 @@ func TestANodeIsCrowdedWhileAllItsConnectionsAreInUse(t *testing.T) {
 		s.fake.change(func() { s.fake.crew = []wire.Broker{otherBroker} }) // for all but partition 0
 		draft := batchtest.Draft(batchtest.Events(nil)...)
 		draft.ProducerID, draft.ProducerEpoch, draft.FirstSequence = 7, 0, 1
-		if got := s.dialAs("kgo", "v1.22.4").produce(produceRequest(11, "events", batchtest.Seal(draft), batchtest.Seal(draft))); got[0].ErrorCode != 0 || got[1].ErrorCode != CodeRetry {
+		if got := s.dialAs("kgo", "v1.22.4").produce(produceRequest(11, "events", batchtest.Seal(draft), batchtest.Seal(draft))); got[0].ErrorCode != 0 || got[1].ErrorCode != compat.CodeRetry {
 			t.Errorf("a stray should be nudged at once: %+v", got)
 		}
 		if time.Sleep(3 * time.Minute); s.Crowding() != 0 {

@@ -2,11 +2,15 @@
 
 package api
 
-import "github.com/twmb/franz-go/pkg/kmsg"
+import (
+	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"driftlog/internal/kafka/compat"
+)
 
 const reasonInDoubt = "the users and ACLs may be out of date"
 
-var errInDoubt = Refuse(CodeRetry, reasonInDoubt)
+var errInDoubt = compat.Refuse(compat.CodeRetry, reasonInDoubt)
 
 // passDoubt reports false if it has hung up on a request that has no code for "try again", and answered the call.
 // A node without authentication hangs up on nobody: it keeps back only events, and changes to lanes.

@@ -10,12 +10,13 @@ import (
 
 	"driftlog/internal/auth"
 	"driftlog/internal/format"
+	"driftlog/internal/kafka/compat"
 	"driftlog/internal/kafka/wire"
 	"driftlog/test/known"
 )
 
 func TestANodeInDoubtRefusesEventsAndChangesSoThatClientsTryAgain(t *testing.T) {
-	refusals := []int16{CodeRetry, kerr.NotCoordinator.Code}
+	refusals := []int16{compat.CodeRetry, kerr.NotCoordinator.Code}
 	refused := func(codes []int16) bool { return len(codes) == 1 && slices.Contains(refusals, codes[0]) }
 	for _, key := range []kmsg.Key{kmsg.Produce, kmsg.Fetch, kmsg.DeleteRecords, kmsg.OffsetCommit, kmsg.JoinGroup} {
 		check := func(t *testing.T, s *testServer, c *rawClient) {
@@ -75,7 +76,7 @@ func TestFranzGoIsStillToldWhereToGoByANodeThatWakesInDoubt(t *testing.T) {
 		s.pause()
 		s.fake.inDoubt.Store(true)
 		p := ask[*kmsg.ProduceResponse](c, produceRequest(wire.ProduceHintsVersion, "events", eventOf(1))).Topics[0].Partitions[0]
-		if p.ErrorCode != CodeRetry || p.CurrentLeader.LeaderID < 0 {
+		if p.ErrorCode != compat.CodeRetry || p.CurrentLeader.LeaderID < 0 {
 			t.Errorf("got %d, with the hint %+v", p.ErrorCode, p.CurrentLeader)
 		}
 	})

@@ -4,6 +4,8 @@ import (
 	"context"
 	"slices"
 	"time"
+
+	"driftlog/internal/kafka/compat"
 )
 
 // This file carries out the steps of an orderly stop. [Drain] says why each is needed.
@@ -33,9 +35,9 @@ func (s *Server) connsWhere(chosen func(*PauseState) bool) (conns []*conn) {
 // closeWhenIdle closes each connection once its client has had time to read its last replies, unless one of those has paused it.
 // A request may cross the close, and is then neither stored nor answered: see journal/bugs/idle-at-a-stop.md.
 func (s *Server) closeWhenIdle(open []*conn) {
-	settled := func(c *conn) bool { return c.pause.Paused() || c.Gone() || c.CloseIfQuiet(WireGap) }
+	settled := func(c *conn) bool { return c.pause.Paused() || c.Gone() || c.CloseIfQuiet(compat.WireGap) }
 	for open = slices.DeleteFunc(open, settled); len(open) > 0; open = slices.DeleteFunc(open, settled) {
-		if sleep(s.ctx, WireGap); s.ctx.Err() != nil {
+		if sleep(s.ctx, compat.WireGap); s.ctx.Err() != nil {
 			return
 		}
 	}
@@ -45,7 +47,7 @@ func (s *Server) closeWhenIdle(open []*conn) {
 func (s *Server) AwaitProducers(ctx context.Context) {
 	for quiet := !s.drain.HasSeenAny(); !quiet && ctx.Err() == nil; {
 		quiet = s.drain.IsQuiet()
-		sleep(ctx, WireGap)
+		sleep(ctx, compat.WireGap)
 		quiet = quiet && s.drain.IsQuiet()
 	}
 }

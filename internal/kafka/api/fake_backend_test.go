@@ -16,6 +16,7 @@ import (
 	"driftlog/internal/batch"
 	"driftlog/internal/catalog"
 	"driftlog/internal/format"
+	"driftlog/internal/kafka/compat"
 	"driftlog/internal/kafka/wire"
 	"driftlog/internal/log/lane"
 	"driftlog/internal/pause"
@@ -315,7 +316,7 @@ func (b *fakeBackend) Nodes() Nodes {
 	for _, member := range b.idle {
 		crew.Members = append(crew.Members, member.ID)
 	}
-	crew.For = func(Client) []int32 {
+	crew.For = func(compat.Client) []int32 {
 		return slices.DeleteFunc(append([]int32{crew.Owner}, crew.Members...), func(id int32) bool { return slices.Contains(spared, id) })
 	}
 	return Nodes{append([]wire.Broker{b.self}, b.idle...), b.silent, b.shunned, []Crew{crew}, func(format.Partition) int32 { return epoch }, b.storeless, b.storeless}
@@ -337,7 +338,7 @@ func (b *fakeBackend) LaneOf(format.Partition) (format.LaneID, bool) { return 0,
 
 func (b *fakeBackend) InCrew(format.LaneID) bool { return false }
 
-func (b *fakeBackend) Map(client Client) Map {
+func (b *fakeBackend) Map(client compat.Client) Map {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if b.crew == nil {
@@ -534,7 +535,7 @@ func (b *fakeBackend) ServesZone(zone string, _ format.Partition) bool { return 
 
 func (b *fakeBackend) Sent([]lane.Read) {}
 
-func (b *fakeBackend) WideNodes(client Client) []int32 {
+func (b *fakeBackend) WideNodes(client compat.Client) []int32 {
 	if !slices.Contains(b.wide.Keys(time.Now()), uint32(client.Key)) {
 		return nil
 	}

@@ -13,6 +13,7 @@ import (
 	"driftlog/internal/coordinator/deputy"
 	"driftlog/internal/coordinator/group"
 	"driftlog/internal/coordinator/shard"
+	"driftlog/internal/kafka/compat"
 )
 
 // groups is the coordinator, for as long as the call and its permit last.
@@ -27,7 +28,7 @@ func (c *call) shardOrigin() *deputy.Origin {
 
 // groupTopicCode turns what a topicFinder says into a code for a group's request.
 func groupTopicCode(code int16) int16 {
-	if code == CodeRetry {
+	if code == compat.CodeRetry {
 		return kerr.CoordinatorNotAvailable.Code
 	}
 	return code

@@ -11,6 +11,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"driftlog/internal/format"
+	"driftlog/internal/kafka/compat"
 	"driftlog/internal/log/lane"
 )
 
@@ -24,7 +25,7 @@ func TestANodeThatIsToStopPausesJavaWithoutIdempotenceAndAnswersItFirst(t *testi
 		synctest.Wait()
 		hushed := make(chan func(), 1)
 		go func() { hushed <- s.PauseProducers(t.Context()) }()
-		if time.Sleep(10 * WireGap); len(hushed) > 0 {
+		if time.Sleep(10 * compat.WireGap); len(hushed) > 0 {
 			t.Fatal("the node would go on to refuse appends while Java has one in flight")
 		}
 		s.fake.stopHolding()
@@ -48,7 +49,7 @@ func TestANodeThatIsToStopPausesKafkaPythonAndLeavesItsConnectionOpen(t *testing
 		synctest.Wait()
 		hushed := make(chan func(), 1)
 		go func() { hushed <- s.PauseProducers(t.Context()) }()
-		if time.Sleep(10 * WireGap); len(hushed) > 0 {
+		if time.Sleep(10 * compat.WireGap); len(hushed) > 0 {
 			t.Fatal("the node would go on to refuse appends while kafka-python has one in flight")
 		}
 		s.fake.stopHolding()
@@ -71,7 +72,7 @@ func TestANodeThatIsToStopAnswersLibrdkafkaFirstAndRefusesItsNextBatchesAtOnce(t
 		synctest.Wait()
 		hushed := make(chan func(), 1)
 		go func() { hushed <- s.PauseProducers(t.Context()) }()
-		if time.Sleep(10 * WireGap); len(hushed) > 0 {
+		if time.Sleep(10 * compat.WireGap); len(hushed) > 0 {
 			t.Fatal("Metadata would name another node while librdkafka has an append in flight")
 		}
 		c.send(req)
@@ -101,7 +102,7 @@ func TestANodeThatIsToStopAnswersKafkaJSFirstAndTakesNoMoreOfItsRequests(t *test
 		synctest.Wait()
 		hushed := make(chan func(), 1)
 		go func() { hushed <- s.PauseProducers(t.Context()) }()
-		if time.Sleep(10 * WireGap); len(hushed) > 0 {
+		if time.Sleep(10 * compat.WireGap); len(hushed) > 0 {
 			t.Fatal("the node would go on to hand its lanes over in the middle of a request")
 		}
 		for _, p := range s.dial().produce(req) {
@@ -219,8 +220,8 @@ func TestANodeThatIsToStopClosesAnIdleProducersConnectionAndPausesItsNextOne(t *
 		acked := time.Now()
 		go s.PauseProducers(t.Context())
 		c.expectClosed()
-		if after := time.Since(acked); after < WireGap || after > 2*WireGap {
-			t.Errorf("it is closed %v after its last ack, want %v to read that", after, WireGap)
+		if after := time.Since(acked); after < compat.WireGap || after > 2*compat.WireGap {
+			t.Errorf("it is closed %v after its last ack, want %v to read that", after, compat.WireGap)
 		}
 		if _, pause := s.pauseOnGreeting(java, "till"); pause != DrainThrottle {
 			t.Errorf("its next connection is paused for %v, want %v", pause, DrainThrottle)
@@ -274,7 +275,7 @@ func TestANodeThatIsToStopClosesNoIdleConnectionOfAClientThatReversesNothing(t *
 			c, _ := s.pauseOnGreeting("apache-kafka-java", clientID)
 			return c
 		}
-		idempotent, fenced, unacked, librdkafka := java("idempotent"), java(FenceMark), java("unacked"), s.dialNamed("librdkafka")
+		idempotent, fenced, unacked, librdkafka := java("idempotent"), java(compat.FenceMark), java("unacked"), s.dialNamed("librdkafka")
 		idempotent.append(idempotentEvent())
 		fenced.append(eventOf(1))
 		librdkafka.append(eventOf(1))

@@ -13,6 +13,7 @@ import (
 
 	"github.com/twmb/franz-go/pkg/kgo"
 
+	"driftlog/internal/kafka/compat"
 	"driftlog/internal/kafka/wire"
 	"driftlog/test/known"
 )
@@ -132,7 +133,7 @@ func TestABatchThatComesAsAFencedConnectionEndsIsAnswered(t *testing.T) {
 		c, req := s.dial(), produceRequest(13, "events", eventOf(1))
 		s.fenceNext()
 		c.produce(req)
-		time.Sleep(FenceGrace + time.Millisecond)
+		time.Sleep(compat.FenceGrace + time.Millisecond)
 		go func() { _, _ = c.Conn.Write(frameOf(req, 0)) }() // a pipe has no buffer, so this waits for the node
 		if _, err := readFrame(c.Conn); err == io.EOF {
 			known.Shows(t, "fenced-in-doubt", "the connection ended")
@@ -183,7 +184,7 @@ func TestKafkaPythonThatStandsStillReadsItsLastRepliesApartFromTheEnd(t *testing
 		c := s.dialNamed("kafka-python")
 		s.fenceNext()
 		c.produce(produceRequest(9, "events", eventOf(1))) // a pipe has no buffer, so this stands for its socket
-		if time.Sleep(2 * EndGap); ended.Load() {
+		if time.Sleep(2 * compat.EndGap); ended.Load() {
 			known.Shows(t, "late-batch", "the end is there too when it wakes")
 		}
 	})
@@ -221,7 +222,7 @@ func TestKafkaPythonLearnsTheFateOfItsLastRequestBeforeItGoesElsewhere(t *testin
 		go func() { _, _ = c.Conn.Write(frameOf(req, 0)) }() // a pipe has no buffer, so this waits for the node
 		if _, err := readFrame(c.Conn); err != nil && err != io.EOF {
 			t.Error(err)
-		} else if waited := time.Since(sent); waited > EndGap {
+		} else if waited := time.Since(sent); waited > compat.EndGap {
 			t.Errorf("it waits for %v", waited)
 		} else if waited > retryBackoff {
 			known.Shows(t, "late-batch", "the request is unanswered for %v", waited)

@@ -3,6 +3,7 @@ package api
 import (
 	"context"
 
+	"driftlog/internal/kafka/compat"
 	"driftlog/internal/kafka/wire"
 	"driftlog/internal/log/lane"
 )
@@ -34,7 +35,7 @@ func (l *lookups) answerAll(ctx context.Context) {
 	l.finder.server.backend.Lookup(ctx, l.asked)
 	for i, lookup := range l.asked {
 		if lookup.Err != nil {
-			l.answers[i](noAnswer, PartitionCode(lookup.Err))
+			l.answers[i](noAnswer, compat.PartitionCode(lookup.Err))
 		} else {
 			l.answers[i](lookup, 0)
 		}

@@ -11,6 +11,7 @@ import (
 
 	"driftlog/internal/batch/batchtest"
 	"driftlog/internal/format"
+	"driftlog/internal/kafka/compat"
 	"driftlog/internal/kafka/wire"
 )
 
@@ -88,7 +89,7 @@ func TestANodeThatIsAboutToStopRefusesNoWholeRequestForNothing(t *testing.T) {
 				id = 100
 			}
 			c.write(kmsg.NewRequestFormatter(kmsg.FormatterClientID("till")).AppendRequest(nil, req, id))
-			if time.Sleep(WireGap); (s.fake.heldAppends() == 2) != test.stored {
+			if time.Sleep(compat.WireGap); (s.fake.heldAppends() == 2) != test.stored {
 				t.Errorf("%d of its two batches are taken", s.fake.heldAppends())
 			}
 		}

@@ -8,6 +8,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"driftlog/internal/batch"
+	"driftlog/internal/kafka/compat"
 )
 
 func TestOnlyLibrdkafkaIsGivenPositionsWithNoLeaderEpoch(t *testing.T) {
@@ -18,9 +19,9 @@ func TestOnlyLibrdkafkaIsGivenPositionsWithNoLeaderEpoch(t *testing.T) {
 		software, version string
 		want              int32
 	}{
-		{"librdkafka", "2.10.0", NoLeaderEpoch},
-		{"confluent-kafka-go", "2.12.0", NoLeaderEpoch},
-		{"some-wrapper", "v2.5.0-librdkafka-v2.11.0", NoLeaderEpoch},
+		{"librdkafka", "2.10.0", compat.NoLeaderEpoch},
+		{"confluent-kafka-go", "2.12.0", compat.NoLeaderEpoch},
+		{"some-wrapper", "v2.5.0-librdkafka-v2.11.0", compat.NoLeaderEpoch},
 		{"apache-kafka-java", "4.4.0", fakeLeaderEpoch},
 		{"kgo", "v1.22.4", fakeLeaderEpoch},
 	} {
@@ -67,8 +68,8 @@ func TestLibrdkafkaReadsACommittedEpochBackUnlessAConsumerWouldStartFromAnothers
 	for who, epochs := range map[string][2]int32{
 		"the committer":                   {committer.firstCommit(true).LeaderEpoch, fakeLeaderEpoch},
 		"an admin client":                 {dial().firstCommit(false).LeaderEpoch, fakeLeaderEpoch},
-		"a consumer":                      {dial().firstCommit(true).LeaderEpoch, NoLeaderEpoch},
-		"a member that reads uncommitted": {member.firstCommit(false).LeaderEpoch, NoLeaderEpoch},
+		"a consumer":                      {dial().firstCommit(true).LeaderEpoch, compat.NoLeaderEpoch},
+		"a member that reads uncommitted": {member.firstCommit(false).LeaderEpoch, compat.NoLeaderEpoch},
 	} {
 		if epochs[0] != epochs[1] {
 			t.Errorf("%s got epoch %d, want %d", who, epochs[0], epochs[1])

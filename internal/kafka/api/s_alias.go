@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"driftlog/internal/format"
+	"driftlog/internal/kafka/compat"
 	"driftlog/internal/kafka/wire"
 )
 
@@ -94,7 +95,7 @@ func (h *hintedBrokers) alias(routes clientMap, r *nodeSnapshot, absent []absenc
 
 // aliasFor is the same at every node, or each hint would break the client's connection again. It is in the client's
 // map, so that the client is told if the alias fails in turn, and for the same lane if that has a node.
-func (a *absence) aliasFor(client Client, crews []Crew, living []wire.Broker) wire.Broker {
+func (a *absence) aliasFor(client compat.Client, crews []Crew, living []wire.Broker) wire.Broker {
 	first := 0
 	if len(a.crews) > 0 {
 		first = max(0, slices.IndexFunc(crews, func(k Crew) bool { return k.Lane == a.crews[0].Lane }))

@@ -2,6 +2,7 @@ package api
 
 import (
 	"driftlog/internal/format"
+	"driftlog/internal/kafka/compat"
 	"driftlog/internal/kafka/wire"
 	"driftlog/internal/log/lane"
 )
@@ -21,9 +22,9 @@ type Cluster interface {
 	// InCrew reports whether this node owns a lane, or has its seat there.
 	InCrew(lane format.LaneID) bool
 	// Map says to which nodes one client goes in place of a Leader . It is nil if there are none for any client.
-	Map(client Client) Map
+	Map(client compat.Client) Map
 	// WideNodes are the ids of all that a client's map leads to, in order, if any node wants that map to be wide. Otherwise there are none.
-	WideNodes(client Client) []int32
+	WideNodes(client compat.Client) []int32
 	// Deputies are other nodes that will take a lane's appends in place of this one. There may be none.
 	Deputies(lane format.LaneID) []wire.Broker
 	// Forwards reports whether this node takes appends for lanes that it does not own.
@@ -63,7 +64,7 @@ type Crew struct {
 	// Crowding is how full the members are, and then the owner. Maps go by that too.
 	Crowding []uint8
 	// For are those that a client's map has.
-	For func(Client) []int32
+	For func(compat.Client) []int32
 }
 
 // A Map is one client's node in each lane's crew. It is for one goroutine.

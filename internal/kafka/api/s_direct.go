@@ -11,7 +11,7 @@ import (
 type Direct struct {
 	Cluster Cluster
 	Tracker *Tracker
-	Clients *Registry
+	Clients *compat.Registry
 	// Wide is where it notes who should have a wide map.
 	Wide *WideClients
 	// HealthyBootstrap says that clients' seeds lead only to nodes that answer.
@@ -30,7 +30,7 @@ type Direct struct {
 // A directConn is the [Router] of one such client.
 type directConn struct {
 	*Direct
-	client *Conn
+	client *compat.Conn
 
 	// These belong to the connection's reader.
 	writing routeState
@@ -57,7 +57,7 @@ type directConn struct {
 }
 
 // Open implements [Policy].
-func (d *Direct) Open(client *Conn) Router {
+func (d *Direct) Open(client *compat.Conn) Router {
 	state := newRouteState(d.snapshot())
 	return &directConn{Direct: d, client: client, writing: state, reading: state, asking: state}
 }

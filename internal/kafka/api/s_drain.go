@@ -24,7 +24,7 @@ import (
 // DrainThrottle outlasts a node that is stopping.
 const DrainThrottle = 2 * time.Second
 
-var errStopping = Refuse(CodeRetry, "this node is stopping")
+var errStopping = compat.Refuse(compat.CodeRetry, "this node is stopping")
 
 // A Drain follows the requests of such producers, for the whole node. Its zero value works.
 type Drain struct {
@@ -53,14 +53,14 @@ func (d *Drain) Refused() int64 { return d.refused.Load() }
 // A PauseState is one connection's part in a Drain.
 type PauseState struct {
 	drain  *Drain
-	client *Conn
-	// reverser is its client's key, once a request [Produce.Reverses].
+	client *compat.Conn
+	// reverser is its client's key, once a request [compat.Produce.Reverses].
 	reverser atomic.Uint64
 	paused   atomic.Bool
 }
 
 // Open is for a connection that has just been accepted.
-func (d *Drain) Open(client *Conn) *PauseState { return &PauseState{drain: d, client: client} }
+func (d *Drain) Open(client *compat.Conn) *PauseState { return &PauseState{drain: d, client: client} }
 
 // pausesOnGreeting is true of Java, if its greeting names it. kafka-python is left alone: if it had stood still, it would drop its last acks with the close.
 func (s *PauseState) pausesOnGreeting() bool {
@@ -84,7 +84,7 @@ func (s *PauseState) PauseNextConnection() bool {
 }
 
 // Greet returns the throttle time for ApiVersions. That does not show what a client is, so it goes by the address and client.id.
-func (s *PauseState) Greet(r Request) time.Duration {
+func (s *PauseState) Greet(r compat.Request) time.Duration {
 	d := s.drain
 	if !d.on.Load() || !s.pausesOnGreeting() {
 		return 0
@@ -138,7 +138,7 @@ func (p *ProduceRoute) End() time.Duration {
 }
 
 // refusesEarly reports whether a stopping node refuses a batch without idempotence. Nothing of its connection is taken after that.
-func (c *directConn) refusesEarly(p *ProduceRoute, try *Attempt) bool {
+func (c *directConn) refusesEarly(p *ProduceRoute, try *compat.Attempt) bool {
 	d := p.Pause.drain
 	if !d.on.Load() || !p.IgnoresPause() && !c.sentOff {
 		return false
@@ -153,7 +153,7 @@ func (c *directConn) refusesEarly(p *ProduceRoute, try *Attempt) bool {
 
 // sendOff is for a producer that was idle for as long as the node lingered, and so has had no pause. Its first refusal carries one, and must be there
 // before it sends more. So a request of which a part would be refused is refused whole, and waits for neither the store nor an owner.
-// A client with [FenceMark] does not retry, and keeps what can be stored.
+// A client with [compat.FenceMark] does not retry, and keeps what can be stored.
 func (c *directConn) sendOff(p *ProduceRoute, appends []lane.Append) error {
 	if !p.Pause.drain.on.Load() || !p.Reverses() || !p.IsAlone() || c.Cluster.Forwards() || c.Cluster.Lingers() {
 		return nil
@@ -178,7 +178,7 @@ func (c *directConn) sendOff(p *ProduceRoute, appends []lane.Append) error {
 const RefreshTime = 2 * (ObserveInterval + newsTime)
 
 // MembersNeed is how much longer a node must take connections, some time after it has left the brokers.
-func (k *Tracker) MembersNeed(clients *Registry, sinceLeaving time.Duration) time.Duration {
+func (k *Tracker) MembersNeed(clients *compat.Registry, sinceLeaving time.Duration) time.Duration {
 	if !clients.HasFragileMembers() && !k.anotherIsStillListed() {
 		return 0
 	}

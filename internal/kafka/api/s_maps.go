@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"driftlog/internal/format"
+	"driftlog/internal/kafka/compat"
 	"driftlog/internal/kafka/wire"
 )
 
@@ -13,13 +14,13 @@ import (
 // A clientMap is the routes as one client is told them.
 type clientMap struct {
 	routes Cluster
-	client Client
+	client compat.Client
 	picks  Map // nil if it is sent to the owners
 	// atOneLeader is for [routedConsumer.strays].
 	atOneLeader bool
 }
 
-func (d *Direct) mapFor(r Request) clientMap {
+func (d *Direct) mapFor(r compat.Request) clientMap {
 	client := r.Client()
 	return clientMap{routes: d.Cluster, client: client, picks: d.Cluster.Map(client)}
 }

@@ -16,7 +16,7 @@ import (
 // newsTime is about how long a node's death takes to reach all others.
 const newsTime = 150 * time.Millisecond
 
-func (c *directConn) Delay(r Request, now instant) (wait Wait) {
+func (c *directConn) Delay(r compat.Request, now instant) (wait Wait) {
 	if r.Key == kmsg.FindCoordinator {
 		return Wait{Owners: !c.mayBeOnLastTry()}
 	}
@@ -44,7 +44,7 @@ func (c *directConn) onlyWrites() bool {
 	return c.client.Gets(compat.OwnersForWriters) && c.client.HasProduced()
 }
 
-func (c *directConn) Leaders(r Request) Leaders {
+func (c *directConn) Leaders(r compat.Request) Leaders {
 	return &clientView{picks: c.mapFor(r).picks, brokers: c.Cluster.Brokers()}
 }
 
@@ -115,7 +115,7 @@ func (c *directConn) keepsNoLeader(req *kmsg.MetadataRequest) bool {
 
 // standInsFor chooses alike at every node, or each reply would move all of a consumer's partitions. There are several,
 // so that it goes on fetching from a living node if one freezes.
-func (d *Direct) standInsFor(client Client, listed []wire.Broker) []wire.Broker {
+func (d *Direct) standInsFor(client compat.Client, listed []wire.Broker) []wire.Broker {
 	const most = 3
 	r, silent := d.snapshot(), d.Cluster.Nodes().Silent // the snapshot lags, and forgets
 	present := slices.DeleteFunc(slices.Clone(listed), func(b wire.Broker) bool { return r.absenceOf(b.ID) != nil || slices.Contains(silent, b.ID) })

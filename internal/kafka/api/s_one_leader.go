@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"driftlog/internal/format"
+	"driftlog/internal/kafka/compat"
 	"driftlog/internal/kafka/wire"
 	"driftlog/internal/log/lane"
 )
@@ -12,11 +13,11 @@ import (
 // those that have not answered: events that now belong to another are dropped, and the send succeeds. When one batch of a request
 // is refused, it sends all of them again. So it is told of one leader for everything, and that takes all of a request or none.
 
-var errNotWhole = Refuse(CodeRetry, "this node cannot take all of the request's partitions")
+var errNotWhole = compat.Refuse(compat.CodeRetry, "this node cannot take all of the request's partitions")
 
 // oneLeader is a node of the client's usual map, so it suits the client's zone and has room. It is a member if the map has one,
 // since an owner has other work. It changes only when the map or an owner does.
-func (d *Direct) oneLeader(client Client) wire.Broker {
+func (d *Direct) oneLeader(client compat.Client) wire.Broker {
 	nodes := d.Cluster.Nodes()
 	var mapped, owners []int32
 	for _, crew := range nodes.Crews {

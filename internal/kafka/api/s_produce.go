@@ -13,7 +13,7 @@ import (
 	"driftlog/internal/pause"
 )
 
-func (c *directConn) RouteBatch(p *ProduceRoute, try *Attempt, b batch.Batch, unfit error) error {
+func (c *directConn) RouteBatch(p *ProduceRoute, try *compat.Attempt, b batch.Batch, unfit error) error {
 	switch {
 	case !b.Idempotent() && c.refusesEarly(p, try):
 		return errStopping
@@ -65,15 +65,15 @@ func (d *Direct) ownsAll(appends []lane.Append) bool {
 }
 
 // ErrOldAppend is for a batch that may have waited in its socket through a pause of the node.
-var ErrOldAppend = Refuse(CodeRetry, pause.ErrOld.Error())
+var ErrOldAppend = compat.Refuse(compat.CodeRetry, pause.ErrOld.Error())
 
 // ErrStaleMetadata is a producer's nudge (nudge.go). One that strays would keep its map for five minutes. After a split each
 // of its requests would then span several lanes and wait for the slowest, at nodes that have other work.
-var ErrStaleMetadata = Refuse(CodeRetry, "this client's map is out of date")
+var ErrStaleMetadata = compat.Refuse(compat.CodeRetry, "this client's map is out of date")
 
 // A routedProducer is a producer, as a [routedClient].
 type routedProducer struct {
-	Request
+	compat.Request
 	conn *directConn
 	// refusable says that the batch at hand may be refused, and midstream that it is not its producer's first.
 	refusable, midstream bool
@@ -83,7 +83,7 @@ type routedProducer struct {
 
 // nudge reports whether to refuse a batch that could be stored. Nothing else may choose to do that, since it is harmless only
 // if the batch is idempotent and its client is known to retry it safely.
-func (c *directConn) nudge(p *ProduceRoute, try *Attempt, b batch.Batch) (refused bool) {
+func (c *directConn) nudge(p *ProduceRoute, try *compat.Attempt, b batch.Batch) (refused bool) {
 	w, name, now := &p.producer, try.Partition, p.Arrived
 	*w = routedProducer{p.Request, c, b.Idempotent() && p.Gets(compat.NudgeProducer), b.BaseSequence() > 0, !b.Idempotent()}
 	if !w.refusable && !p.Gets(compat.HintsOnAcks) {

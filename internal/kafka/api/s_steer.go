@@ -7,6 +7,7 @@ import (
 
 	"driftlog/internal/batch"
 	"driftlog/internal/format"
+	"driftlog/internal/kafka/compat"
 	"driftlog/internal/kafka/wire"
 	"driftlog/internal/log/lane"
 )
@@ -14,26 +15,26 @@ import (
 // A Policy steers the clients of one listener.
 type Policy interface {
 	// Open is for a connection that has just been accepted.
-	Open(client *Conn) Router
+	Open(client *compat.Conn) Router
 }
 
 // A Router steers the client on one connection. None of its methods waits: the server carries out what they decide.
 type Router interface {
 	// Delay says what a Metadata or FindCoordinator request is to wait for.
-	Delay(r Request, now instant) Wait
+	Delay(r compat.Request, now instant) Wait
 	// Metadata says which brokers a reply lists. It calls describe once, which encodes the topics and returns the replicas that they name.
 	Metadata(q MetadataQuery, describe func(Leaders) []wire.Broker) BrokerList
 	// Leaders is for the other APIs that describe partitions.
-	Leaders(r Request) Leaders
+	Leaders(r compat.Request) Leaders
 
 	// RouteBatch returns nil if a valid batch is to be stored through this node. unfit is why the node cannot do that, or nil. It may set the attempt's Leader.
-	RouteBatch(p *ProduceRoute, try *Attempt, b batch.Batch, unfit error) error
+	RouteBatch(p *ProduceRoute, try *compat.Attempt, b batch.Batch, unfit error) error
 	// RouteAppends comes after the request's last batch. An error refuses all the appends.
 	RouteAppends(p *ProduceRoute, appends []lane.Append) error
 	// RedirectAppends sets the Leader of those that the log has refused with [lane.ErrNotOwner]. ownerless has the partitions for whose new owners the reply has waited.
 	RedirectAppends(p *ProduceRoute, ownerless map[format.Partition]bool)
 	// Widen is told how a producer uses its requests in flight. It reports whether that has more leaders to spread them over, and whether this node has just asked for those.
-	Widen(r Request, use WindowUse, now instant) (wide, asked bool)
+	Widen(r compat.Request, use compat.WindowUse, now instant) (wide, asked bool)
 
 	// RouteReads returns nil if all the reads are to be served here, and otherwise a Redirect for each. It is asked again when there is [Tracker.News].
 	RouteReads(f *FetchRoute, reads []lane.Read, now instant) []Redirect
@@ -61,7 +62,7 @@ type Wait struct {
 
 // A MetadataQuery is a Metadata request.
 type MetadataQuery struct {
-	Request
+	compat.Request
 	Body *kmsg.MetadataRequest
 	// Topics is how many the reply has.
 	Topics int
@@ -101,7 +102,7 @@ type PartitionRoute struct {
 
 // A ProduceRoute is a Produce request, as a Router sees it.
 type ProduceRoute struct {
-	*Produce
+	*compat.Produce
 	Pause *PauseState
 	// Endpoints are the brokers that the reply lists beside its hints. An overdue reply may not read them.
 	Endpoints []wire.Broker
@@ -114,7 +115,7 @@ type ProduceRoute struct {
 
 // A FetchRoute is a Fetch request, as a Router sees it.
 type FetchRoute struct {
-	Request
+	compat.Request
 	Rack string
 
 	brokers hintedBrokers

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"driftlog/internal/format"
+	"driftlog/internal/kafka/compat"
 	"driftlog/internal/kafka/wire"
 )
 
@@ -99,7 +100,7 @@ func (r *nodeSnapshot) frozen() (count int) {
 }
 
 // strikes reports whether a client's map may lead to the node.
-func (a *absence) strikes(client Client) bool {
+func (a *absence) strikes(client compat.Client) bool {
 	return slices.ContainsFunc(a.crews, func(k Crew) bool { return slices.Contains(k.For(client), a.ID) })
 }
 

@@ -14,7 +14,7 @@ import (
 )
 
 // librdkafka sends one partition a request, and five requests at a time to a broker. With a hundred partitions at a node, each
-// has a turn every three seconds. So a producer that is held back by that (see [WindowUse]) is given a wide map: each of its nodes is
+// has a turn every three seconds. So a producer that is held back by that (see [compat.WindowUse]) is given a wide map: each of its nodes is
 // listed under several broker ids, which share that node's partitions, and so it opens a connection for each.
 //
 // It asks any node for Metadata, also on each new connection, and drops the brokers that a reply leaves out. So all nodes must
@@ -53,7 +53,7 @@ func (w *WideClients) Keys(now time.Time) (keys []uint32) {
 }
 
 // Note counts a client's acks. If it is hindered it is added, unless there is no room.
-func (w *WideClients) Note(client Client, acks int, hindered bool, now time.Time) (added bool) {
+func (w *WideClients) Note(client compat.Client, acks int, hindered bool, now time.Time) (added bool) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	key := uint32(client.Key)
@@ -81,18 +81,18 @@ type widening struct {
 func (c *directConn) widens() bool { return c.client.Gets(compat.WideMaps) }
 
 // noteWidth is for a connection's first append, and the end of each span.
-func (c *directConn) noteWidth(client Client) (wide bool) {
+func (c *directConn) noteWidth(client compat.Client) (wide bool) {
 	if wide = c.wideMap(client).width > 0; !wide {
 		c.widening.narrow.Store(true)
 	}
 	return wide
 }
 
-func (c *directConn) Widen(r Request, use WindowUse, now instant) (wide, asked bool) {
+func (c *directConn) Widen(r compat.Request, use compat.WindowUse, now instant) (wide, asked bool) {
 	if !c.widens() || c.widening.refused.Load() || r.LacksIdempotence() { // two connections to one node have no order between them
 		return false, false
 	}
-	client, hindered := r.Client(), use.Hindrance == PartitionsInTurn
+	client, hindered := r.Client(), use.Hindrance == compat.PartitionsInTurn
 	asked = c.Wide.Note(client, use.Acks, hindered, c.Clients.TimeOf(now))
 	wide = c.noteWidth(client)
 	if hindered && c.widening.narrow.Load() {
@@ -102,7 +102,7 @@ func (c *directConn) Widen(r Request, use WindowUse, now instant) (wide, asked b
 }
 
 // owesWideMap is true once, when a hindered producer should ask for Metadata.
-func (c *directConn) owesWideMap(r Request, now instant) bool {
+func (c *directConn) owesWideMap(r compat.Request, now instant) bool {
 	w := &c.widening
 	if at := instant(w.nudgeAt.Load()); at == 0 || now < at {
 		return false
@@ -117,7 +117,7 @@ type wideMap struct {
 	width int32
 }
 
-func (c *directConn) wideMap(client Client) (m wideMap) {
+func (c *directConn) wideMap(client compat.Client) (m wideMap) {
 	if !c.widens() {
 		return m
 	}
@@ -128,7 +128,7 @@ func (c *directConn) wideMap(client Client) (m wideMap) {
 }
 
 // wideMapFor spares a consumer that has the same address and client.id. By default only a producer lets topics be created.
-func (c *directConn) wideMapFor(req *kmsg.MetadataRequest, client Client) wideMap {
+func (c *directConn) wideMapFor(req *kmsg.MetadataRequest, client compat.Client) wideMap {
 	producer := c.client.HasProduced() && !c.widening.refused.Load()
 	if len(req.Topics) > 0 {
 		producer = req.AllowAutoTopicCreation

@@ -20,6 +20,7 @@ import (
 	"driftlog/internal/coordinator/shard"
 	"driftlog/internal/coordinator/transaction"
 	"driftlog/internal/format"
+	"driftlog/internal/kafka/compat"
 	"driftlog/internal/kafka/transport"
 	"driftlog/internal/pause"
 	"driftlog/internal/timing"
@@ -59,8 +60,8 @@ type Config struct {
 	Hurry func(until time.Time)
 	// Wide is where the server notes who should have a wide map.
 	Wide *WideClients
-	// OldestGreeters is where it notes the clients that the next process must know too.
-	OldestGreeters *OldestGreeters
+	// compat.OldestGreeters is where it notes the clients that the next process must know too.
+	OldestGreeters *compat.OldestGreeters
 	// Visits is where the server notes that clients reach it.
 	Visits  *Visits
 	Logger  *slog.Logger
@@ -81,7 +82,7 @@ type Server struct {
 	askers         askers
 	largeCharges   *semaphore.Weighted
 	// clients are told apart, and steering sends them to their brokers. nodes and drain are what that goes by.
-	clients  *Registry
+	clients  *compat.Registry
 	steering Policy
 	nodes    *Tracker
 	drain    Drain
@@ -93,7 +94,7 @@ type Server struct {
 // NewServer returns a Server that runs until Shutdown.
 func NewServer(backend Backend, config Config) *Server {
 	config.Visits = cmp.Or(config.Visits, new(Visits))
-	config.OldestGreeters = cmp.Or(config.OldestGreeters, new(OldestGreeters))
+	config.OldestGreeters = cmp.Or(config.OldestGreeters, new(compat.OldestGreeters))
 	config.Wide = cmp.Or(config.Wide, new(WideClients))
 	config.Logger = cmp.Or(config.Logger, slog.Default())
 	config.Groups = cmp.Or(config.Groups, group.NewCoordinator(shard.NewHost(shard.Config{}), group.Config{}))
@@ -114,7 +115,7 @@ func NewServer(backend Backend, config Config) *Server {
 		Logger: config.Logger, Metrics: config.Metrics,
 	})
 	s.ctx, s.largeCharges = s.transport.Context(), semaphore.NewWeighted(int64(s.largeChargesBytes()))
-	s.clients = NewRegistry(s.transport.TimeOf(0), config.OldestGreeters, newWorkaroundLog(config.Logger, config.Metrics))
+	s.clients = compat.NewRegistry(s.transport.TimeOf(0), config.OldestGreeters, newWorkaroundLog(config.Logger, config.Metrics))
 	s.nodes = NewTracker(backend)
 	s.steering = &Direct{
 		Cluster: backend, Tracker: s.nodes, Clients: s.clients, Wide: config.Wide,
@@ -196,3 +197,5 @@ func sleep(ctx context.Context, d time.Duration) {
 		}
 	}
 }
+
+type instant = transport.Instant

@@ -9,6 +9,7 @@ import (
 	"driftlog/internal/auth"
 	"driftlog/internal/catalog"
 	"driftlog/internal/format"
+	"driftlog/internal/kafka/compat"
 	"driftlog/internal/kafka/wire"
 )
 
@@ -72,7 +73,7 @@ func (f *topicFinder) refresh() error {
 	return f.refreshErr
 }
 
-// topic returns a topic or else an error code, which is CodeRetry if the store did not answer.
+// topic returns a topic or else an error code, which is compat.CodeRetry if the store did not answer.
 func (f *topicFinder) topic(ref wire.TopicRef) (*catalog.Topic, int16) { return f.topicWith(ref, 0) }
 
 // partition is like topic.
@@ -100,7 +101,7 @@ func (f *topicFinder) topicWith(ref wire.TopicRef, index int32) (*catalog.Topic,
 		f.lastRef, f.last = ref, topic
 		return topic, 0
 	case f.refreshErr != nil:
-		return nil, CodeRetry
+		return nil, compat.CodeRetry
 	case topic == nil && ref.ByID:
 		return nil, kerr.UnknownTopicID.Code
 	}

@@ -12,6 +12,7 @@ import (
 	"driftlog/internal/coordinator/deputy"
 	"driftlog/internal/coordinator/shard"
 	"driftlog/internal/coordinator/transaction"
+	"driftlog/internal/kafka/compat"
 	"driftlog/internal/log/part"
 )
 
@@ -71,7 +72,7 @@ func (c *conn) transactionCode(err error, knowsFenced bool) int16 {
 	case errors.Is(err, kerr.ProducerFenced) && !knowsFenced:
 		return kerr.InvalidProducerEpoch.Code
 	}
-	return GroupCode(c.coordinatorError(err))
+	return compat.GroupCode(c.coordinatorError(err))
 }
 
 // transactionState is a connection's part in transactions.

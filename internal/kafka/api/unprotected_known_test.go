@@ -4,6 +4,7 @@ import (
 	"slices"
 	"testing"
 
+	"driftlog/internal/kafka/compat"
 	"driftlog/test/known"
 )
 
@@ -16,7 +17,7 @@ func TestTheOldestFranzGoIsProtectedWhereNothingTellsWhatItIs(t *testing.T) {
 	} {
 		inVirtualTime(t, Config{}, func(t *testing.T, s *testServer) {
 			client.producerEpoch = s.firstEpochOf(client)
-			if got := s.refusalsOf(client); slices.Equal(got, []int16{CodeInDoubt, CodeRetry}) {
+			if got := s.refusalsOf(client); slices.Equal(got, []int16{compat.CodeInDoubt, compat.CodeRetry}) {
 				known.Shows(t, "unrecognised-franz-go", "%s: it is told of a batch that it must send again", name)
 			} else if len(got) > 0 {
 				t.Errorf("%s: it is told %v", name, got)

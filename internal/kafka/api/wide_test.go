@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"driftlog/internal/kafka/compat"
 )
 
 func TestAWideMapDealsANodesPartitionsEvenlyToListedIDsAndOnlyForAProducer(t *testing.T) {
@@ -30,7 +32,7 @@ func TestAWideMapDealsANodesPartitionsEvenlyToListedIDsAndOnlyForAProducer(t *te
 	if before := leaders("librdkafka", true); len(before) != 1 {
 		t.Errorf("it has leaders %v before it is hindered", before)
 	}
-	s.fake.wide.Note(ClientOf("127.0.0.1", "busy"), SpanAcks, true, time.Now())
+	s.fake.wide.Note(compat.ClientOf("127.0.0.1", "busy"), compat.SpanAcks, true, time.Now())
 	for id, share := range leaders("librdkafka", true) {
 		if share != 4 {
 			t.Errorf("broker %d has %d partitions", id, share)

@@ -13,6 +13,7 @@ import (
 
 	"driftlog/internal/auth"
 	"driftlog/internal/format"
+	"driftlog/internal/kafka/compat"
 	"driftlog/internal/pause"
 	"driftlog/internal/timing"
 )
@@ -57,7 +58,7 @@ var harmless = []kmsg.Key{
 }
 
 func TestAfterAPauseEveryAPIThatChangesAnythingRefusesWhatIsOldAndTakesItsRetry(t *testing.T) {
-	refusals := []int16{CodeRetry, kerr.NotCoordinator.Code, kerr.LeaderNotAvailable.Code}
+	refusals := []int16{compat.CodeRetry, kerr.NotCoordinator.Code, kerr.LeaderNotAvailable.Code}
 	refused := func(codes []int16) bool { return len(codes) == 1 && slices.Contains(refusals, codes[0]) }
 	for key, version := range everyVersion {
 		guarded(t, func(t *testing.T, s *testServer) {

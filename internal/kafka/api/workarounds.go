@@ -18,7 +18,7 @@ const (
 	maxLoggedBytes   = 64
 )
 
-// A workaroundLog tells the operator which workarounds a node's clients get. It is an [Observer].
+// A workaroundLog tells the operator which workarounds a node's clients get. It is an [compat.Observer].
 type workaroundLog struct {
 	logger  *slog.Logger
 	matches *prometheus.CounterVec

@@ -1,4 +1,4 @@
-package api
+package compat
 
 import (
 	"hash/crc64"
@@ -7,8 +7,6 @@ import (
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kmsg"
-
-	"driftlog/internal/kafka/compat"
 )
 
 // An instant is the time since the server started. It is never 0, which stands for none.
@@ -17,8 +15,8 @@ type instant = time.Duration
 // An Observer is told which workarounds clients get, for the log and the metrics.
 type Observer interface {
 	// Recognized is for a client that has named its software, and Suspected for one that is known by its traits.
-	Recognized(software, version string, matched compat.Set)
-	Suspected(matched compat.Set)
+	Recognized(software, version string, matched Set)
+	Suspected(matched Set)
 }
 
 // A Registry is what a node remembers of its clients across their connections.
@@ -66,7 +64,7 @@ type Conn struct {
 	socket   Socket
 	accepted instant
 
-	// workarounds is the [compat.Set] that its ApiVersions matched.
+	// workarounds is the [Set] that its ApiVersions matched.
 	workarounds atomic.Uint64
 	// greeting is one more than the version of its ApiVersions, or 0.
 	greeting atomic.Int32
@@ -105,10 +103,10 @@ func (c *Conn) Accepted() instant { return c.accepted }
 func (c *Conn) Discovered() bool { return c.discovered.Load() }
 
 // Gets reports whether the client is one of those that a workaround is for. Outside this package it is only for package steer.
-func (c *Conn) Gets(w compat.Set) bool { return compat.Set(c.workarounds.Load()).Has(w) }
+func (c *Conn) Gets(w Set) bool { return Set(c.workarounds.Load()).Has(w) }
 
 // InNoRow is true of a client that is not known, or only for how its batches are kept in order and how it finds new nodes.
-func (c *Conn) InNoRow() bool { return !c.Gets(^(compat.ForOrder | compat.ListBootstrap)) }
+func (c *Conn) InNoRow() bool { return !c.Gets(^(ForOrder | ListBootstrap)) }
 
 // greetingVersion is that of its ApiVersions, or -1.
 func (c *Conn) greetingVersion() int16 { return int16(c.greeting.Load()) - 1 }
@@ -135,7 +133,7 @@ func (r Request) Recognize(req *kmsg.ApiVersionsRequest) {
 	r.unnamed.Store(req.ClientSoftwareName == "")
 	r.greeting.Store(int32(r.Version) + 1)
 	r.discovered.Store(req.ClusterID != nil)
-	matched := compat.Match(req.ClientSoftwareName, req.ClientSoftwareVersion)
+	matched := Match(req.ClientSoftwareName, req.ClientSoftwareVersion)
 	r.workarounds.Store(uint64(matched))
 	r.registry.observer.Recognized(req.ClientSoftwareName, req.ClientSoftwareVersion, matched)
 	r.rememberGreeter()
@@ -149,9 +147,9 @@ func (r Request) Greeted(software string, now time.Time) {
 	}
 }
 
-// LooksLikeKafkaJS is for Metadata, Produce and Fetch. See [compat.MayBeKafkaJS].
+// LooksLikeKafkaJS is for Metadata, Produce and Fetch. See [MayBeKafkaJS].
 func (r Request) LooksLikeKafkaJS() bool {
-	return compat.MayBeKafkaJS(r.Key, r.Version, r.greetingVersion())
+	return MayBeKafkaJS(r.Key, r.Version, r.greetingVersion())
 }
 
 // IsNameless is true of kafka-go's Transport, unless that has been given a client.id.

@@ -1,9 +1,8 @@
-package api
+package compat
 
 import (
 	"slices"
 
-	"driftlog/internal/kafka/compat"
 	"driftlog/internal/log/lane"
 )
 
@@ -40,7 +39,7 @@ func (f *Fetch) AllowForBacklogs(reads []lane.Read) {
 // NoteBacklogs remembers a partition from a large read until a small one reaches its end. Java leaves it out of the
 // fetches between, for as long as the application has yet to take its events.
 func (f *Fetch) NoteBacklogs(reads []lane.Read) {
-	if !f.Gets(compat.LargerFetches) {
+	if !f.Gets(LargerFetches) {
 		return
 	}
 	backlogs := f.backlogs

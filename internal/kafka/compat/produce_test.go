@@ -1,4 +1,4 @@
-package api
+package compat
 
 import (
 	"slices"
@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"driftlog/internal/batch"
+	"driftlog/internal/batch/batchtest"
 	"driftlog/internal/format"
 )
 
@@ -73,7 +74,7 @@ func TestAProducerThatIsMidstreamInThousandsOfPartitionsGetsIntoThemAll(t *testi
 func TestWhatAConnectionRemembersIsOnItsTab(t *testing.T) {
 	var g gaps
 	for i := range int32(maxGaps) {
-		g.refused(events(i), eventOf(10), 0, 1)
+		g.refused(events(i), batchtest.Of(make([]byte, 10)), 0, 1)
 	}
 	if g.forget(events(0)); g.bytes() < maxGaps*64 {
 		t.Errorf("%d gaps are charged %d bytes", maxGaps, g.bytes())
@@ -89,3 +90,11 @@ func TestTheOldestGreetersAreBounded(t *testing.T) {
 		t.Errorf("%d are kept", len(keys))
 	}
 }
+
+func sequenced(first int32) batch.Batch {
+	draft := batchtest.Draft(batchtest.Events([]byte("x"))...)
+	draft.ProducerID, draft.ProducerEpoch, draft.FirstSequence = 7, 0, first
+	return batchtest.Seal(draft)
+}
+
+func events(index int32) format.Partition { return format.Partition{Topic: 1, Index: index} }

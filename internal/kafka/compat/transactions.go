@@ -1,4 +1,4 @@
-package api
+package compat
 
 import (
 	"hash/crc32"
@@ -7,8 +7,6 @@ import (
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kerr"
-
-	"driftlog/internal/kafka/compat"
 )
 
 // codeAskForEpoch is how librdkafka is told that its abort is done. It asks for its next epoch, and then reports success.
@@ -18,7 +16,7 @@ var codeAskForEpoch = kerr.UnknownProducerID.Code
 
 // AbortedCode is the code of a successful EndTxn that aborts a transaction, and does not raise the epoch.
 func (c *Conn) AbortedCode() int16 {
-	if c.Gets(compat.EpochAfterAbort) {
+	if c.Gets(EpochAfterAbort) {
 		return codeAskForEpoch
 	}
 	return 0
@@ -35,7 +33,7 @@ func (r Request) SentOnce() bool {
 
 // NeedsWaking is true of librdkafka. After AddOffsetsToTxn it may wait for a group's coordinator that it has dropped, since that node had left Metadata.
 // It looks for another only when one of its connections opens or closes. So this node wakes it, by closing the one that the request came on.
-func (c *Conn) NeedsWaking() bool { return c.Gets(compat.WakeOffsets) }
+func (c *Conn) NeedsWaking() bool { return c.Gets(WakeOffsets) }
 
 const (
 	// OffsetsPatience is longer than librdkafka's least time between two such searches, which is a second.

@@ -1,6 +1,4 @@
-package api
-
-import "driftlog/internal/kafka/compat"
+package compat
 
 // A consumer's position is an offset and the leader epoch in which it was written. It learns that
 // epoch from a batch, from ListOffsets or from its group's commit, and after each change of owner
@@ -14,7 +12,7 @@ import "driftlog/internal/kafka/compat"
 const NoLeaderEpoch = -1
 
 // HidesLeaderEpochs reports whether the client's batches and listed offsets are to come with no leader epoch.
-func (c *Conn) HidesLeaderEpochs() bool { return c.Gets(compat.NoPositionEpochs) }
+func (c *Conn) HidesLeaderEpochs() bool { return c.Gets(NoPositionEpochs) }
 
 // PositionEpoch is what the client is told of the leader epoch at an offset.
 func (c *Conn) PositionEpoch(leaderEpoch int32) int32 {
@@ -28,5 +26,5 @@ func (c *Conn) PositionEpoch(leaderEpoch int32) int32 {
 // consumers ask for stable offsets unless they read uncommitted, and its admin client does not. A program that commits
 // epochs of its own has positions with epochs anyway, and expects them back.
 func (c *Conn) hidesCommittedEpochs(requireStable bool) bool {
-	return c.Gets(compat.NoPositionEpochs) && (requireStable || c.member.Load()) && !c.ownEpochs.Load()
+	return c.Gets(NoPositionEpochs) && (requireStable || c.member.Load()) && !c.ownEpochs.Load()
 }

@@ -1,4 +1,4 @@
-package api
+package compat
 
 import (
 	"cmp"
@@ -8,7 +8,6 @@ import (
 
 	"driftlog/internal/batch"
 	"driftlog/internal/format"
-	"driftlog/internal/kafka/compat"
 	"driftlog/internal/log/lane"
 )
 
@@ -45,7 +44,7 @@ func (f *Fetch) End(now instant) { f.fetchedAt.Store(int64(now)) }
 
 // LeavesEndOpen reports whether a partition can be answered with no end and no error. These clients would back off from it after an error, and read its next events late.
 func (f *Fetch) LeavesEndOpen(read *lane.Read) bool {
-	return read.Undecided && (f.Gets(compat.OpenEnds) || f.mayBeKafkaJS())
+	return read.Undecided && (f.Gets(OpenEnds) || f.mayBeKafkaJS())
 }
 
 // mayBeKafkaJS is for a client that takes no event from a reply in which any partition has an error, and joins its group anew.
@@ -55,7 +54,7 @@ func (f *Fetch) mayBeKafkaJS() bool {
 }
 
 // OmitsOpenEnds reports whether a partition with no end and no error is to be left out of the reply.
-func (f *Fetch) OmitsOpenEnds() bool { return f.Gets(compat.UntoldEnds) || f.mayBeKafkaJS() }
+func (f *Fetch) OmitsOpenEnds() bool { return f.Gets(UntoldEnds) || f.mayBeKafkaJS() }
 
 // MaxTopUpWait is the longest that a fetch waits for the rest of its reads.
 const MaxTopUpWait = 3 * time.Second
@@ -74,7 +73,7 @@ func (f *Fetch) WantsTopUp() bool {
 func (f *Fetch) RefusesWhole(inVain bool) bool {
 	again := f.inVain
 	f.inVain = inVain
-	return again && inVain && f.Gets(compat.SteadyRetries)
+	return again && inVain && f.Gets(SteadyRetries)
 }
 
 // NextOffset is the first that a read does not have.

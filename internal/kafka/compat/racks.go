@@ -1,6 +1,4 @@
-package api
-
-import "driftlog/internal/kafka/compat"
+package compat
 
 // A node's zone is its rack. A Java or librdkafka consumer that names a rack of its own makes its
 // group rebalance whenever the racks of a partition's replicas change, and here they do with each
@@ -11,4 +9,4 @@ import "driftlog/internal/kafka/compat"
 // has no owner just now lists the node that was asked. See journal/relays.md.
 
 // SeesRacks reports whether the client is told of the nodes' zones, in Metadata and in hints alike.
-func (c *Conn) SeesRacks() bool { return !c.Gets(compat.NoRacks) }
+func (c *Conn) SeesRacks() bool { return !c.Gets(NoRacks) }

@@ -1,11 +1,9 @@
-package api
+package compat
 
 import (
 	"sync/atomic"
 
 	"github.com/twmb/franz-go/pkg/kerr"
-
-	"driftlog/internal/kafka/compat"
 )
 
 // memberState is what a connection's requests about groups have shown.
@@ -35,7 +33,7 @@ func (c *Conn) NoteCommittedEpoch() { c.ownEpochs.Store(true) }
 
 // NoteClassicMember is for the requests that only a classic member's coordinator gets.
 func (c *Conn) NoteClassicMember() {
-	if c.Gets(compat.NudgeOnDeparture) && c.fragility.CompareAndSwap(memberUncounted, memberCounted) {
+	if c.Gets(NudgeOnDeparture) && c.fragility.CompareAndSwap(memberUncounted, memberCounted) {
 		c.registry.fragileMembers.Add(1)
 	}
 }
@@ -44,22 +42,22 @@ func (c *Conn) NoteClassicMember() {
 func (r *Registry) HasFragileMembers() bool { return r.fragileMembers.Load() != 0 }
 
 // SlowToSettle reports whether a partition must not be revoked from the client while it asks where to start.
-func (c *Conn) SlowToSettle() bool { return c.Gets(compat.SlowRevocation) }
+func (c *Conn) SlowToSettle() bool { return c.Gets(SlowRevocation) }
 
 // NeedsSlowHeartbeats is true of a member under KIP-848 that drops its connection when a heartbeat takes longer than their interval.
-func (c *Conn) NeedsSlowHeartbeats() bool { return c.Gets(compat.RepeatOffsetFetch) }
+func (c *Conn) NeedsSlowHeartbeats() bool { return c.Gets(RepeatOffsetFetch) }
 
 // HeartbeatCode is for the outcome of a classic member's heartbeat.
-func (c *Conn) HeartbeatCode(err error) int16 { return c.repeatingCode(compat.RepeatHeartbeat, err) }
+func (c *Conn) HeartbeatCode(err error) int16 { return c.repeatingCode(RepeatHeartbeat, err) }
 
 // OffsetFetchCode is for the outcome of one group of an OffsetFetch.
 func (c *Conn) OffsetFetchCode(err error) int16 {
-	return c.repeatingCode(compat.RepeatOffsetFetch, err)
+	return c.repeatingCode(RepeatOffsetFetch, err)
 }
 
 // repeatingCode is GroupCode for a request that librdkafka would not repeat, once it had found
 // another coordinator. A storage error makes it do both. See journal/sessions.md.
-func (c *Conn) repeatingCode(repeat compat.Set, err error) int16 {
+func (c *Conn) repeatingCode(repeat Set, err error) int16 {
 	code := GroupCode(err)
 	moved := code == kerr.NotCoordinator.Code || code == kerr.CoordinatorNotAvailable.Code
 	if moved && c.Gets(repeat) {

@@ -1,4 +1,4 @@
-package api
+package compat
 
 import (
 	"errors"
@@ -10,7 +10,6 @@ import (
 	"github.com/twmb/franz-go/pkg/kerr"
 
 	"driftlog/internal/batch"
-	"driftlog/internal/kafka/compat"
 	"driftlog/internal/kafka/wire"
 	"driftlog/internal/log/lane"
 )
@@ -71,7 +70,7 @@ func (p *Produce) outcome(try *Attempt) (offset, start int64, err error) {
 // It gets what Kafka says after a timeout, and of a sequence. Kafka Streams recovers from those two, and shuts down at INVALID_TXN_STATE.
 func (c *Conn) abortable(a *lane.Append) error {
 	switch {
-	case !c.Gets(compat.LateRetries):
+	case !c.Gets(LateRetries):
 		return Refuse(kerr.UnknownProducerID.Code, a.Err.Error())
 	case errors.Is(a.Err, lane.ErrPartClosed):
 		return Refuse(kerr.InvalidProducerEpoch.Code, a.Err.Error())
@@ -83,14 +82,14 @@ func (c *Conn) abortable(a *lane.Append) error {
 // It is looked for as Java's would be. But if it has been deleted the client must stop: left in doubt, it ends by storing other batches twice.
 // Sequence 0 has [lane.Append.NoNewStart] instead, so that an owner still refuses it as it would any new start.
 func (c *Conn) mayHaveStalled(b batch.Batch) bool {
-	return c.Gets(compat.LoneAcks) && b.Idempotent() && (b.BaseSequence() > 0 || b.Transactional())
+	return c.Gets(LoneAcks) && b.Idempotent() && (b.BaseSequence() > 0 || b.Transactional())
 }
 
 // code is for the batch's outcome. A refusal speaks for one attempt, and no node knows of the earlier ones. A client
 // that would take it to cover those too is put in doubt first. It remembers that, whatever it is told later.
 func (p *Produce) code(try *Attempt, err error) int16 {
 	code := PartitionCode(err)
-	if code == CodeRetry && !try.doubted && (p.abortFreesSequences() || p.Gets(compat.DoubtFirst) && p.mayLoseItsSequence(try)) {
+	if code == CodeRetry && !try.doubted && (p.abortFreesSequences() || p.Gets(DoubtFirst) && p.mayLoseItsSequence(try)) {
 		return CodeInDoubt
 	}
 	return code
@@ -98,7 +97,7 @@ func (p *Produce) code(try *Attempt, err error) int16 {
 
 // doubtsFirst is true if the request's idempotent batches are refused only once they are in doubt.
 func (p *Produce) doubtsFirst() bool {
-	return p.abortFreesSequences() || !p.Transactional && p.Gets(compat.DoubtFirst)
+	return p.abortFreesSequences() || !p.Transactional && p.Gets(DoubtFirst)
 }
 
 // OnlyPutsInDoubt reports whether a refusal of the batch would reach its client as REQUEST_TIMED_OUT, and so send it nowhere.
@@ -106,7 +105,7 @@ func (p *Produce) OnlyPutsInDoubt(try *Attempt) bool { return p.doubtsFirst() &&
 
 // abortFreesSequences is true of a transaction of franz-go's whose successor will have the same epoch.
 func (p *Produce) abortFreesSequences() bool {
-	return p.Transactional && p.Version < wire.ProduceRaisesEpochsVersion && p.Gets(compat.DoubtInTransactions)
+	return p.Transactional && p.Version < wire.ProduceRaisesEpochsVersion && p.Gets(DoubtInTransactions)
 }
 
 // NoteDeletedTopics comes just before Settle. It keeps such a transaction's abort from waiting for a batch that was refused because its topic has just gone.
@@ -134,7 +133,7 @@ func (p *Produce) settle(try *Attempt) {
 		_, _, err := p.outcome(try)
 		p.answers.give(try.answer, p.code(try, err))
 	}
-	if p.Gets(compat.NoRefusals) { // it keeps a batch only for as long as it hears nothing of it
+	if p.Gets(NoRefusals) { // it keeps a batch only for as long as it hears nothing of it
 		_, _, err := p.outcome(try)
 		code := PartitionCode(err)
 		try.withheld = (code == CodeRetry || code == CodeInDoubt) && p.mayLoseItsSequence(try)

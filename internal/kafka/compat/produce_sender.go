@@ -1,4 +1,4 @@
-package api
+package compat
 
 import (
 	"hash/crc64"
@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"driftlog/internal/batch"
-	"driftlog/internal/kafka/compat"
 	"driftlog/internal/log/lane"
 	"driftlog/internal/log/order"
 )
@@ -24,10 +23,10 @@ type origin struct {
 	// since is no later than when the client sent its first batch here.
 	since time.Time
 	// traits are for a client that does not name its software.
-	traits compat.Traits
+	traits Traits
 	// client is 0 until that first batch, which settles the rest.
 	client    uint64
-	gets      compat.Set
+	gets      Set
 	namesakes *namesakes
 }
 
@@ -40,28 +39,28 @@ func (p *Produce) Sender() uint64 { return p.origin.client }
 func (p *Produce) sender(b batch.Batch, wallClock func() time.Time) lane.Sender {
 	c, o, acks := p.Conn, &p.origin, p.Acks
 	if o.client == 0 {
-		o.client, o.gets = p.SenderKey(), compat.Set(c.workarounds.Load())
+		o.client, o.gets = p.SenderKey(), Set(c.workarounds.Load())
 		if o.traits.Produced(p.Version, p.CorrelationID, b.LeaderEpoch(), b.ProducerEpoch(), b.BaseSequence()); !o.traits.Named {
 			o.gets = o.traits.Match()
 			c.registry.observer.Suspected(o.gets)
 		}
 		if slices.Contains(strings.Split(p.ClientID, ","), FenceMark) {
-			o.gets &= compat.Hush // which keeps a stopping node from closing on its requests
+			o.gets &= Hush // which keeps a stopping node from closing on its requests
 			// Its key has no address, and anyone may take an id. So the user counts, or one could fence another for good.
 			o.client = crc64.Update(o.client, clientHash, []byte(c.socket.Principal())) | 1
 		}
-		if c.plain.Store(true); o.gets.Has(compat.NoFence) {
+		if c.plain.Store(true); o.gets.Has(NoFence) {
 			o.namesakes = c.registry.senders.join(c, o.client, b.FirstTimestamp())
 		}
 	}
 	number, n := b.FirstTimestamp(), o.namesakes
-	if o.gets.Has(compat.NumberedByRequest) {
+	if o.gets.Has(NumberedByRequest) {
 		number = int64(p.CorrelationID)
 	}
 	return lane.Sender{
 		Client: o.client, Connected: o.since, Connection: o.since.Sub(c.registry.TimeOf(0)), Number: number,
-		Spared:   acks == 0 || o.gets.Has(compat.NoFence), // without acks, a refusal would lose all that is behind it
-		Numbered: acks != 0 && n != nil && !n.several.Load() && o.gets.Has(compat.NumberedByRequest|compat.NumberedByTime),
+		Spared:   acks == 0 || o.gets.Has(NoFence), // without acks, a refusal would lose all that is behind it
+		Numbered: acks != 0 && n != nil && !n.several.Load() && o.gets.Has(NumberedByRequest|NumberedByTime),
 		Arrived:  c.registry.TimeOf(p.Began),
 		Fragile:  !o.traits.Named, Shared: n != nil && n.shares(c, b.FirstTimestamp(), wallClock), Unacked: acks == 0,
 	}

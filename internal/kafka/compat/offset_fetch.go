@@ -1,4 +1,4 @@
-package api
+package compat
 
 import (
 	"hash/maphash"
@@ -7,8 +7,6 @@ import (
 
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
-
-	"driftlog/internal/kafka/compat"
 )
 
 const (
@@ -33,7 +31,7 @@ func (c *Conn) AwaitsCommits(now instant) bool { return c.offsetFetches.mayBeRep
 
 // WithholdsAssignment reports whether a member under KIP-848 must not hear of a new assignment just now.
 func (c *Conn) WithholdsAssignment(now instant) bool {
-	return c.Gets(compat.RepeatOffsetFetch) && c.offsetFetches.keptWaiting(now)
+	return c.Gets(RepeatOffsetFetch) && c.offsetFetches.keptWaiting(now)
 }
 
 // AmendCommits makes one group's part of a reply to OffsetFetch safe for the client.
@@ -41,7 +39,7 @@ func (c *Conn) AmendCommits(req *kmsg.OffsetFetchRequest, asked kmsg.OffsetFetch
 	if asked.MemberID != nil && asked.MemberEpoch >= 0 && kerr.IsRetriable(kerr.ErrorForCode(outcome.ErrorCode)) {
 		c.registry.refusedGroups.add(asked.Group)
 	}
-	if req.Version >= unstableVersion && c.Gets(compat.RepeatOffsetFetch) {
+	if req.Version >= unstableVersion && c.Gets(RepeatOffsetFetch) {
 		askAgain(outcome, asked)
 	}
 	if asked.Topics != nil && c.hidesCommittedEpochs(req.RequireStable) {

@@ -1,4 +1,4 @@
-package api
+package compat
 
 import (
 	"errors"
@@ -10,7 +10,6 @@ import (
 
 	"driftlog/internal/batch"
 	"driftlog/internal/format"
-	"driftlog/internal/kafka/compat"
 	"driftlog/internal/kafka/wire"
 	"driftlog/internal/log/lane"
 )
@@ -45,7 +44,7 @@ func (c *Conn) Fragile(flexible bool, first batch.Batch) bool {
 	if !c.origin.traits.Named {
 		return !flexible
 	}
-	return first == nil || !first.Idempotent() || !c.Gets(compat.NudgeProducer)
+	return first == nil || !first.Idempotent() || !c.Gets(NudgeProducer)
 }
 
 // An Attempt is one batch of a Produce request. Its client may have sent the same batch before, to any node.
@@ -159,7 +158,7 @@ func (p *Produce) Admit(try *Attempt, b batch.Batch) error {
 		} else if p.pipeline.fenced.Load() {
 			return ErrFenced
 		}
-	} else if p.Gets(compat.NoImpliedAcks) {
+	} else if p.Gets(NoImpliedAcks) {
 		try.outOfRun = p.checkRun(try.Partition, b)
 		try.inRun = try.outOfRun == nil || b.Transactional()
 	}
@@ -177,10 +176,10 @@ func (p *Produce) CheckSequence(try *Attempt) error {
 // Annotate tells the log what it needs to know of the client that sent b. wallClock is called only to judge the timestamps of two producers with one name.
 func (p *Produce) Annotate(try *Attempt, b batch.Batch, wallClock func() time.Time) {
 	a := try.Append
-	a.RetriesLate = p.Gets(compat.LateRetries) || p.mayHaveStalled(b)
+	a.RetriesLate = p.Gets(LateRetries) || p.mayHaveStalled(b)
 	a.OnlyFirst = try.outOfRun == errBehindRefusal
 	if b.Idempotent() {
-		try.lone = p.Gets(compat.LoneAcks)
+		try.lone = p.Gets(LoneAcks)
 		a.NoNewStart = try.lone && !a.RetriesLate
 		try.gapSince, a.Repeated = p.gaps.repeats(try.Partition, b)
 		a.Insisted = a.Repeated && p.Arrived-try.gapSince >= GapPatience
@@ -214,21 +213,21 @@ func (p *Produce) NoteSurplus(plain bool) {
 func (p *Produce) NoteSurplusIn(name format.Partition) { p.gaps.forget(name) }
 
 // MentionsSurplus is false for a client that keeps a batch only for as long as it hears nothing of it.
-func (p *Produce) MentionsSurplus() bool { return !p.Gets(compat.NoRefusals) }
+func (p *Produce) MentionsSurplus() bool { return !p.Gets(NoRefusals) }
 
 // ClosesAfterAbort reports whether a transactional producer's connection is to be closed once it has aborted.
 func (p *Produce) ClosesAfterAbort() bool {
-	return p.Version < wire.ProduceRaisesEpochsVersion && p.Gets(compat.EarlyHangUp)
+	return p.Version < wire.ProduceRaisesEpochsVersion && p.Gets(EarlyHangUp)
 }
 
 // Pauses is true of a producer without idempotence that a stopping node must pause before it refuses anything.
-func (p *Produce) Pauses() bool { return p.piped && p.origin.gets.Has(compat.Hush) }
+func (p *Produce) Pauses() bool { return p.piped && p.origin.gets.Has(Hush) }
 
 // Reverses is true of Java and kafka-python without idempotence, which send refused batches again in reverse. A client with [FenceMark] does not retry.
-func (p *Produce) Reverses() bool { return p.Pauses() && p.origin.gets.Has(compat.NoFence) }
+func (p *Produce) Reverses() bool { return p.Pauses() && p.origin.gets.Has(NoFence) }
 
 // IgnoresPause is true of librdkafka without idempotence.
-func (p *Produce) IgnoresPause() bool { return p.piped && p.Gets(compat.EarlyRefusals) }
+func (p *Produce) IgnoresPause() bool { return p.piped && p.Gets(EarlyRefusals) }
 
 // IsAlone reports whether no other request without idempotence is unanswered on the connection.
 func (p *Produce) IsAlone() bool { return p.pipeline.unanswered.Load() <= 1 }
@@ -236,7 +235,7 @@ func (p *Produce) IsAlone() bool { return p.pipeline.unanswered.Load() <= 1 }
 // RepeatsWhole reports whether the client may be KafkaJS, and will send again what is refused. Its batches show more than its
 // versions do: Java and franz-go leave the leader epoch at -1, and Sarama without idempotence is known by its traits.
 func (p *Produce) RepeatsWhole(appends []lane.Append) bool {
-	if p.Acks == 0 || !p.LooksLikeKafkaJS() || p.origin.gets.Has(compat.NumberedByTime) {
+	if p.Acks == 0 || !p.LooksLikeKafkaJS() || p.origin.gets.Has(NumberedByTime) {
 		return false
 	}
 	return !slices.ContainsFunc(appends, func(a lane.Append) bool { return a.Batch.LeaderEpoch() == -1 })
@@ -244,8 +243,8 @@ func (p *Produce) RepeatsWhole(appends []lane.Append) bool {
 
 // Expect holds the reply back, if need be, until the answers to the batches before are known.
 func (p *Produce) Expect() {
-	p.endsApart = p.piped && p.origin.gets.Has(compat.StayPaused) // which only the reader may ask
-	if p.Gets(compat.NoImpliedAcks) || p.Gets(compat.DoubtFirst) || p.abortFreesSequences() {
+	p.endsApart = p.piped && p.origin.gets.Has(StayPaused) // which only the reader may ask
+	if p.Gets(NoImpliedAcks) || p.Gets(DoubtFirst) || p.abortFreesSequences() {
 		p.answers.expect(p)
 	}
 }

@@ -1,4 +1,4 @@
-package api
+package compat
 
 import (
 	"maps"
@@ -6,7 +6,6 @@ import (
 	"sync"
 
 	"driftlog/internal/batch"
-	"driftlog/internal/kafka/compat"
 )
 
 // franz-go up to 1.20.7 names itself only on its first connection to a broker. But it is on a later one that it retries a
@@ -16,7 +15,7 @@ import (
 
 const (
 	// forLaterConnections are the workarounds without which such a connection may store events twice.
-	forLaterConnections = compat.DoubtFirst | compat.DoubtInTransactions | compat.NoRefusals
+	forLaterConnections = DoubtFirst | DoubtInTransactions | NoRefusals
 	maxGreeters         = 1 << 14
 	// Other clients that do not greet use older versions than this. One of those must not be taken for its namesake, since
 	// it might read a reply that leaves a batch out as a success.
@@ -27,7 +26,7 @@ const (
 
 type greeters struct {
 	mu    sync.Mutex
-	byKey map[uint64]compat.Set
+	byKey map[uint64]Set
 }
 
 // OldestGreeters are the [Client] keys that have greeted this broker id as the oldest franz-go, in this process or an earlier one.
@@ -81,9 +80,9 @@ func makeRoomForGreeter[V any](byKey map[uint64]V) {
 
 // rememberGreeter follows ApiVersions.
 func (r Request) rememberGreeter() {
-	needs, g := compat.Set(r.workarounds.Load())&forLaterConnections, &r.registry.greeters
+	needs, g := Set(r.workarounds.Load())&forLaterConnections, &r.registry.greeters
 	if r.greetedAsOldestFranzGo() {
-		needs |= compat.NoRefusals
+		needs |= NoRefusals
 	}
 	if needs == 0 {
 		return
@@ -92,7 +91,7 @@ func (r Request) rememberGreeter() {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	if g.byKey == nil {
-		g.byKey = map[uint64]compat.Set{}
+		g.byKey = map[uint64]Set{}
 	}
 	if g.byKey[key] == 0 {
 		makeRoomForGreeter(g.byKey)
@@ -102,18 +101,18 @@ func (r Request) rememberGreeter() {
 
 // NoteLogin follows ApiVersions and SaslAuthenticate, once the client has logged in. A stranger must not make the node write.
 func (r Request) NoteLogin() {
-	if r.greetedAsOldestFranzGo() || r.remembered().Has(compat.NoRefusals) {
+	if r.greetedAsOldestFranzGo() || r.remembered().Has(NoRefusals) {
 		r.registry.oldest.Add(r.Client().Key)
 	}
 }
 
 func (c *Conn) greetedAsOldestFranzGo() bool {
 	greeting := c.greetingVersion()
-	return greeting >= 0 && compat.Set(c.workarounds.Load()).MayBeOldestFranzGo(greeting)
+	return greeting >= 0 && Set(c.workarounds.Load()).MayBeOldestFranzGo(greeting)
 }
 
 // remembered is for a connection that has not greeted, and is 0 for any other.
-func (r Request) remembered() compat.Set {
+func (r Request) remembered() Set {
 	if r.greeting.Load() > 0 {
 		return 0
 	}
@@ -148,7 +147,7 @@ func (p *Produce) suspectFranzGo() {
 	for try := range p.Attempts {
 		if b := batch.First(try.Records); b != nil && b.Idempotent() && !b.Transactional() {
 			oldest := b.ProducerEpoch() >= OldestFranzGosEpoch || p.rememberedAsOldest()
-			matched := p.origin.traits.ForOldFranzGo(compat.Set(p.workarounds.Load()), p.ClientID, b.LeaderEpoch(), oldest)
+			matched := p.origin.traits.ForOldFranzGo(Set(p.workarounds.Load()), p.ClientID, b.LeaderEpoch(), oldest)
 			p.workarounds.Or(uint64(matched))
 			p.registry.observer.Suspected(matched)
 			return
