@@ -7,8 +7,8 @@ import (
 	"driftlog/internal/catalog"
 	"driftlog/internal/cluster/routing"
 	"driftlog/internal/format"
-	"driftlog/internal/kafka/api"
 	"driftlog/internal/kafka/compat"
+	"driftlog/internal/kafka/steer"
 	"driftlog/internal/kafka/wire"
 	"driftlog/internal/serve/forward"
 )
@@ -36,12 +36,12 @@ func (n *Node) Deputies(lane format.LaneID) []wire.Broker {
 	return brokers(n.cluster.View().Deputies(lane))
 }
 
-func (n *Node) Nodes() api.Nodes {
+func (n *Node) Nodes() steer.Nodes {
 	view := n.cluster.View()
 	if known := n.nodes.Load(); known != nil && known.serial == view.Serial {
 		return known.Nodes
 	}
-	nodes := api.Nodes{Brokers: brokers(view.Brokers), Silent: view.Silent, LeaderEpoch: func(p format.Partition) int32 {
+	nodes := steer.Nodes{Brokers: brokers(view.Brokers), Silent: view.Silent, LeaderEpoch: func(p format.Partition) int32 {
 		_, leaderEpoch := view.Leader(p)
 		return leaderEpoch
 	}}
@@ -63,11 +63,11 @@ func (n *Node) Nodes() api.Nodes {
 
 // knownNodes are those of one view.
 type knownNodes struct {
-	api.Nodes
+	steer.Nodes
 	serial uint64
 }
 
-func crew(view *routing.View, lane format.LaneID) api.Crew {
+func crew(view *routing.View, lane format.LaneID) steer.Crew {
 	ids := func(members []*format.Statement) (all []int32) {
 		for _, m := range members {
 			all = append(all, m.Broker)
@@ -75,7 +75,7 @@ func crew(view *routing.View, lane format.LaneID) api.Crew {
 		return all
 	}
 	route := view.Lane(lane)
-	k := api.Crew{Lane: lane, Owner: -1, Members: ids(route.Crew)}
+	k := steer.Crew{Lane: lane, Owner: -1, Members: ids(route.Crew)}
 	for _, m := range route.Crew {
 		k.Crowding = append(k.Crowding, m.Crowding)
 	}
@@ -122,7 +122,7 @@ func (n *Node) CrewOf(p format.Partition) (format.LaneID, bool) {
 
 func (n *Node) InCrew(lane format.LaneID) bool { return n.cluster.View().InCrew(lane) }
 
-func (n *Node) Map(client compat.Client) api.Map {
+func (n *Node) Map(client compat.Client) steer.Map {
 	n.noteClient()
 	if view := n.cluster.View(); !view.SameForAll() {
 		return clientMap{view.Map(routing.Client(client))}
@@ -134,7 +134,7 @@ func (n *Node) WideNodes(client compat.Client) []int32 {
 	return n.cluster.View().WideNodes(routing.Client(client))
 }
 
-// A clientMap is a [api.Map].
+// A clientMap is a [steer.Map].
 type clientMap struct{ m *routing.Map }
 
 func (c clientMap) Pick(lane format.LaneID, p format.Partition) (int32, bool) {

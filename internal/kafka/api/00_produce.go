@@ -21,6 +21,7 @@ import (
 	"driftlog/internal/catalog"
 	"driftlog/internal/format"
 	"driftlog/internal/kafka/compat"
+	"driftlog/internal/kafka/steer"
 	"driftlog/internal/kafka/transport"
 	"driftlog/internal/kafka/wire"
 	"driftlog/internal/log/lane"
@@ -67,7 +68,7 @@ type produce struct {
 	call    *call // for EncodeReply alone, once the lanes have the batches
 	// client decides what this kind of client is told, and route whether it is sent to another broker.
 	client compat.Produce
-	route  ProduceRoute
+	route  steer.ProduceRoute
 
 	appends   []lane.Append
 	undecided atomic.Int32 // how many of them
@@ -255,7 +256,7 @@ func (p *produce) begin(c *call) {
 		}
 	}
 	p.client = compat.Produce{Request: c.request(), Acks: p.Acks, Transactional: p.transactionalID != "", Batches: p}
-	p.route = ProduceRoute{Produce: &p.client, Pause: c.conn.pause}
+	p.route = steer.ProduceRoute{Produce: &p.client, Pause: c.conn.pause}
 	p.client.Begin()
 }
 
@@ -333,7 +334,7 @@ func (p *produce) admit(try *compat.Attempt, b batch.Batch) error {
 func (c *call) unfitToAppend() error {
 	switch {
 	case c.oldAppend():
-		return ErrOldAppend
+		return steer.ErrOldAppend
 	case c.doubted:
 		return errInDoubt
 	}
@@ -356,10 +357,10 @@ func (p *produce) applySettings(b batch.Batch, contents batch.Contents, topic *c
 
 func (p *produce) noteRefusal(try *compat.Attempt) {
 	err := try.Refused
-	if err == ErrStaleMetadata {
+	if err == steer.ErrStaleMetadata {
 		p.conn.server.metrics.nudgedProducers.Inc()
 	}
-	p.client.NoteRefusal(try, err == errNoRoom || err == errOutstayed || err == ErrOldAppend || err == errInDoubt)
+	p.client.NoteRefusal(try, err == errNoRoom || err == errOutstayed || err == steer.ErrOldAppend || err == errInDoubt)
 }
 
 // refuseAll takes back the appends so far.

@@ -8,6 +8,7 @@ import (
 
 	"driftlog/internal/batch/batchtest"
 	"driftlog/internal/kafka/compat"
+	"driftlog/internal/kafka/steer"
 	"driftlog/internal/kafka/wire"
 )
 
@@ -29,7 +30,7 @@ func TestAnIdempotentProducerThatItsMapSendsElsewhereIsNudgedEverMoreSeldom(t *t
 		draft := batchtest.Draft(batchtest.Events(nil)...)
 		draft.ProducerID, draft.ProducerEpoch, draft.FirstSequence = 7, 0, 1
 		idempotent := batchtest.Seal(draft)
-		if at := nudges(1, idempotent); len(at) != 3 || at[0] < StrayGrace || at[0] > 2*StrayGrace || at[2]-at[1] < 4*StrayRest {
+		if at := nudges(1, idempotent); len(at) != 3 || at[0] < steer.StrayGrace || at[0] > 2*steer.StrayGrace || at[2]-at[1] < 4*steer.StrayRest {
 			t.Errorf("a stray was nudged at %v", at)
 		}
 		if inPlace, plain := nudges(0, idempotent), nudges(1, eventOf(10)); len(inPlace)+len(plain) > 0 {
@@ -50,7 +51,7 @@ func TestAStrayIsFoundBehindBatchesThatAreInTheirPlace(t *testing.T) {
 		draft.ProducerID, draft.ProducerEpoch, draft.FirstSequence = 7, 0, 1
 		c, req := s.dialAs("kgo", "v1.22.4"), produceRequest(11, "events", batchtest.Seal(draft), batchtest.Seal(draft))
 		for began := time.Now(); c.produce(req)[1].ErrorCode == 0; time.Sleep(time.Second / 10) {
-			if time.Since(began) > 2*StrayGrace {
+			if time.Since(began) > 2*steer.StrayGrace {
 				t.Fatal("it was not nudged")
 			}
 		}

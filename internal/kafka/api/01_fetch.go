@@ -18,6 +18,7 @@ import (
 	"driftlog/internal/batch"
 	"driftlog/internal/format"
 	"driftlog/internal/kafka/compat"
+	"driftlog/internal/kafka/steer"
 	"driftlog/internal/kafka/transport"
 	"driftlog/internal/kafka/wire"
 	"driftlog/internal/log/lane"
@@ -50,7 +51,7 @@ type fetch struct {
 
 	// client decides what this kind of client is told, and route whether it is sent to another broker.
 	client compat.Fetch
-	route  FetchRoute
+	route  steer.FetchRoute
 }
 
 // fetchPool keeps the arrays, since a consumer asks about the same partitions many times a second.
@@ -98,7 +99,7 @@ func (f *fetch) run() {
 	c := f.call
 	c.AwaitTurn()
 	f.client = compat.Fetch{Request: c.request(), Sessionless: f.SessionEpoch == wire.NoSessionEpoch}
-	f.route = FetchRoute{Request: f.client.Request, Rack: f.Rack}
+	f.route = steer.FetchRoute{Request: f.client.Request, Rack: f.Rack}
 	f.client.Begin()
 	f.MaxBytes = min(f.MaxBytes, max(c.conn.NextPortion(), f.MinBytes))
 	session, incremental, code := c.conn.joinSession(f)
@@ -185,7 +186,7 @@ func (f *fetch) redirect() {
 	f.reads = f.reads[:kept]
 }
 
-func (p *fetchPartition) follow(r Redirect) {
+func (p *fetchPartition) follow(r steer.Redirect) {
 	if r.Refused {
 		p.code, p.hint = compat.CodeRetry, r.Leader
 	}

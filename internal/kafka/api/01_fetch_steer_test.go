@@ -11,6 +11,7 @@ import (
 
 	"driftlog/internal/format"
 	"driftlog/internal/kafka/compat"
+	"driftlog/internal/kafka/steer"
 	"driftlog/internal/kafka/wire"
 	"driftlog/internal/log/lane"
 )
@@ -100,7 +101,7 @@ func TestAReaderThatGotNothingWhereItWasSteeredIsServedHere(t *testing.T) {
 		if steeredAfter(timeout, 1) || steeredAfter(timeout, 2) {
 			t.Error("a reader that has timed out in its zone is sent straight back there")
 		}
-		if !steeredAfter(RestPerAbsence*timeout, 2) {
+		if !steeredAfter(steer.RestPerAbsence*timeout, 2) {
 			t.Error("its zone is never tried again")
 		}
 	})
@@ -143,7 +144,7 @@ func TestAReaderThatItsMapSendsElsewhereIsNudgedEverMoreSeldom(t *testing.T) {
 				}
 				refusals, at = append(refusals, len(got)), append(at, time.Since(began))
 			}
-			if !slices.Equal(refusals, want) || len(at) > 0 && (at[0] < StrayGraceOfReader || at[0] > 2*StrayGraceOfReader || at[1]-at[0] < StrayRest || at[2]-at[1] < 4*StrayRest) {
+			if !slices.Equal(refusals, want) || len(at) > 0 && (at[0] < steer.StrayGraceOfReader || at[0] > 2*steer.StrayGraceOfReader || at[1]-at[0] < steer.StrayRest || at[2]-at[1] < 4*steer.StrayRest) {
 				t.Errorf("with rack %q, %v partitions are refused at %v", rack, refusals, at)
 			}
 		}

@@ -17,6 +17,7 @@ import (
 	"driftlog/internal/catalog"
 	"driftlog/internal/format"
 	"driftlog/internal/kafka/compat"
+	"driftlog/internal/kafka/steer"
 	"driftlog/internal/kafka/wire"
 	"driftlog/internal/timing"
 )
@@ -81,8 +82,8 @@ func (s *Server) metadata(ctx context.Context, req *kmsg.MetadataRequest) (respo
 func (s *Server) describeRoutes(ctx context.Context, req *kmsg.MetadataRequest, topics []foundTopic, onlyOwners bool) kmsg.Response {
 	c := connOf(ctx)
 	resp := metadataReply{MetadataResponse: kmsg.NewPtrMetadataResponse(), topics: make([]listedTopic, len(topics))}
-	query := MetadataQuery{Request: callOf(ctx).request(), Body: req, Topics: len(topics), OnlyOwners: onlyOwners}
-	cluster := c.route.Metadata(query, func(leaders Leaders) (replicas []wire.Broker) {
+	query := steer.MetadataQuery{Request: callOf(ctx).request(), Body: req, Topics: len(topics), OnlyOwners: onlyOwners}
+	cluster := c.route.Metadata(query, func(leaders steer.Leaders) (replicas []wire.Broker) {
 		resp.shared = leaders.SameForAll()
 		seen := map[int32]bool{}
 		for i := range topics {

@@ -10,6 +10,7 @@ import (
 
 	"driftlog/internal/format"
 	"driftlog/internal/kafka/compat"
+	"driftlog/internal/kafka/steer"
 	"driftlog/internal/kafka/wire"
 	"driftlog/test/known"
 )
@@ -101,7 +102,7 @@ func TestAStandInIsNoNodeThatClientsShouldAvoidUnlessItHasBeenAskedAndAllAre(t *
 		s.fake.change(func() { s.fake.idle = []wire.Broker{{ID: 2}, {ID: 3}} })
 		time.Sleep(time.Second)
 		s.fake.change(func() { s.fake.silent = []int32{2} })
-		time.Sleep(AbsenceMemory + time.Minute)
+		time.Sleep(steer.AbsenceMemory + time.Minute)
 		if leaders := s.standIns("2.16.1"); slices.Contains(leaders, 2) || slices.Contains(leaders, -1) {
 			t.Errorf("node 2 has long been silent, and the leaders are %v", leaders)
 		}

@@ -9,6 +9,7 @@ import (
 
 	"driftlog/internal/catalog"
 	"driftlog/internal/format"
+	"driftlog/internal/kafka/steer"
 	"driftlog/internal/kafka/transport"
 	"driftlog/internal/kafka/wire"
 )
@@ -29,11 +30,11 @@ type partitionList struct {
 	flexible bool
 	encoded  []byte
 	brokers  []wire.Broker
-	routes   []PartitionRoute
+	routes   []steer.PartitionRoute
 }
 
 // encodedFor returns the shared bytes if it can.
-func (l partitionList) encodedFor(v Leaders) []byte {
+func (l partitionList) encodedFor(v steer.Leaders) []byte {
 	if v.SameForAll() {
 		return l.encoded
 	}
@@ -63,7 +64,7 @@ type partitionListKey struct {
 }
 
 // shown is for the APIs that describe a few partitions at a time.
-func (s *Server) shown(v Leaders, topic *catalog.Topic, index int32) (p kmsg.MetadataResponseTopicPartition) {
+func (s *Server) shown(v steer.Leaders, topic *catalog.Topic, index int32) (p kmsg.MetadataResponseTopicPartition) {
 	list := s.partitionList(partitionListKey{topic: topic, version: wire.MetadataLayout(math.MaxInt16)}, true)
 	v.Show(&p, format.Partition{Topic: topic.ID, Index: index}, &list.routes[index])
 	return p
@@ -100,12 +101,12 @@ func (s *Server) partitionList(key partitionListKey, flexible bool) partitionLis
 		routes := &routeView{routes: s.backend, replicas: map[int32][]int32{}, onlyOwners: key.onlyOwners}
 		e := wire.Encoder{Buf: make([]byte, 0, usualPartitionBytes*(1+topic.Partitions())), Flexible: flexible}
 		e.Length(int(topic.Partitions()))
-		listed := make([]PartitionRoute, topic.Partitions())
+		listed := make([]steer.PartitionRoute, topic.Partitions())
 		for index := range topic.Partitions() {
 			p := routes.partition(topic, index)
 			e.MetadataPartition(&p, key.version)
 			lane, placed := s.backend.CrewOf(format.Partition{Topic: topic.ID, Index: index})
-			listed[index] = PartitionRoute{lane, placed, p.ErrorCode == 0, p.LeaderEpoch, p.Replicas}
+			listed[index] = steer.PartitionRoute{Lane: lane, Placed: placed, Served: p.ErrorCode == 0, LeaderEpoch: p.LeaderEpoch, Replicas: p.Replicas}
 		}
 		list = partitionList{key, flexible, e.Buf, routes.brokers, listed}
 		l.keep(list, s.transport.MaxCost()/2)

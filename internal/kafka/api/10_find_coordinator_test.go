@@ -7,6 +7,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
 
+	"driftlog/internal/kafka/steer"
 	"driftlog/internal/kafka/wire"
 )
 
@@ -59,7 +60,7 @@ func TestFranzGoIsNotKeptWaitingForItsCoordinatorAfterADeath(t *testing.T) {
 		s.fake.change(func() { s.fake.stopping = true })
 		expectWait("at a node that cannot be a deputy", franzGo, true)
 		s.fake.change(func() { s.fake.stopping = false })
-		time.Sleep(LingerTime)
+		time.Sleep(steer.LingerTime)
 		expectWait("long after", franzGo, true)
 		s.silence(otherBroker)
 		expectWait("after a freeze", franzGo, true)

@@ -12,6 +12,7 @@ import (
 
 	"driftlog/internal/auth"
 	"driftlog/internal/kafka/compat"
+	"driftlog/internal/kafka/steer"
 	"driftlog/internal/kafka/wire"
 )
 
@@ -49,7 +50,7 @@ func (s *Server) alterPartitionReassignments(ctx context.Context, req *kmsg.Alte
 }
 
 // reassign accepts the replicas that DescribeTopicPartitions gives this client, since those need no change.
-func (s *Server) reassign(finder *topicFinder, view Leaders, name string, asked kmsg.AlterPartitionAssignmentsRequestTopicPartition) error {
+func (s *Server) reassign(finder *topicFinder, view steer.Leaders, name string, asked kmsg.AlterPartitionAssignmentsRequestTopicPartition) error {
 	switch topic, code := finder.topicWith(wire.TopicRef{Name: name}, asked.Partition); {
 	case topic == nil:
 		return topicError(code)

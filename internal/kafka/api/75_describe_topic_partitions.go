@@ -9,6 +9,7 @@ import (
 
 	"github.com/twmb/franz-go/pkg/kmsg"
 
+	"driftlog/internal/kafka/steer"
 	"driftlog/internal/kafka/wire"
 )
 
@@ -70,7 +71,7 @@ func (s *Server) topicsToDescribe(ctx context.Context, req *kmsg.DescribeTopicPa
 	return s.findTopics(ctx, refs)
 }
 
-func (s *Server) describePartitions(view Leaders, found foundTopic, first, most int32) kmsg.DescribeTopicPartitionsResponseTopic {
+func (s *Server) describePartitions(view steer.Leaders, found foundTopic, first, most int32) kmsg.DescribeTopicPartitionsResponseTopic {
 	t := kmsg.NewDescribeTopicPartitionsResponseTopic()
 	t.Topic, t.ErrorCode = &found.ref.Name, found.code
 	if found.topic != nil {

@@ -12,6 +12,7 @@ import (
 
 	"driftlog/internal/batch/batchtest"
 	"driftlog/internal/kafka/compat"
+	"driftlog/internal/kafka/steer"
 	"driftlog/internal/kafka/wire"
 )
 
@@ -24,9 +25,9 @@ func (s *testServer) silence(brokers ...wire.Broker) {
 			s.fake.idle, s.fake.silent = nil, append(s.fake.silent, b.ID)
 		}
 	})
-	time.Sleep(SilenceDelay / 2)
+	time.Sleep(steer.SilenceDelay / 2)
 	s.fake.change(func() { s.fake.raises++ })
-	time.Sleep(RebootstrapDelay)
+	time.Sleep(steer.RebootstrapDelay)
 }
 
 func idempotentEvent() []byte {
@@ -94,7 +95,7 @@ func TestOnlyANodeThatIsCutOffFromAllResetsItsProducers(t *testing.T) {
 					s.fake.idle, s.fake.silent = nil, append(s.fake.silent, b.ID)
 				}
 			})
-			if time.Sleep(SilenceDelay / 2); test.heard {
+			if time.Sleep(steer.SilenceDelay / 2); test.heard {
 				s.dialAs("kgo", "v1.22.4")
 			}
 			for c, want := range map[*rawClient]bool{producer: test.reset, consumer: false} {
@@ -144,7 +145,7 @@ func TestAClientWhoseMapHasNotLedToASilentNodeSeesNothing(t *testing.T) {
 }
 
 func TestAClientIsToldOfANodeThatLeftItsMapShortlyBeforeItFellSilent(t *testing.T) {
-	for before, want := range map[time.Duration]bool{MapMemory / 2: true, 2 * MapMemory: false} {
+	for before, want := range map[time.Duration]bool{steer.MapMemory / 2: true, 2 * steer.MapMemory: false} {
 		inVirtualTime(t, Config{IdleTimeout: time.Hour}, func(t *testing.T, s *testServer) {
 			c, third := s.dialAs("kgo", "v1.22.4"), wire.Broker{ID: 3}
 			s.fake.change(func() { s.fake.idle = []wire.Broker{otherBroker} })
@@ -152,9 +153,9 @@ func TestAClientIsToldOfANodeThatLeftItsMapShortlyBeforeItFellSilent(t *testing.
 			s.fake.change(func() { s.fake.idle, s.fake.spared = []wire.Broker{otherBroker, third}, []int32{otherBroker.ID} })
 			time.Sleep(before)
 			s.fake.change(func() { s.fake.idle, s.fake.silent = []wire.Broker{third}, []int32{otherBroker.ID} })
-			time.Sleep(SilenceDelay)
+			time.Sleep(steer.SilenceDelay)
 			s.fake.change(func() { s.fake.raises++ })
-			time.Sleep(SilenceDelay)
+			time.Sleep(steer.SilenceDelay)
 			if refused, _ := c.hintOf(); refused != want {
 				t.Errorf("%v later: refused %v", before, refused)
 			}
@@ -168,13 +169,13 @@ func TestEachFailureIsToldOnceItsLeaderEpochHasComeHoweverSoonAfterTheLast(t *te
 		s.fake.change(func() { s.fake.idle = living })
 		c := s.dialAs("kgo", "v1.22.4")
 		for i, frozen := range []bool{true, false, true} {
-			time.Sleep(2 * ObserveInterval)
+			time.Sleep(2 * steer.ObserveInterval)
 			s.fake.change(func() {
 				if s.fake.idle = living[i+1:]; frozen {
 					s.fake.silent = append(slices.Clip(s.fake.silent), living[i].ID)
 				}
 			})
-			time.Sleep(SilenceDelay + 2*ObserveInterval)
+			time.Sleep(steer.SilenceDelay + 2*steer.ObserveInterval)
 			if refused, _ := c.hintOf(); refused {
 				t.Errorf("failure %d: refused at the old leader epoch", i)
 			}
@@ -201,7 +202,7 @@ func TestANodeThatOnlyStallsLosesNoClient(t *testing.T) {
 					s.fake.idle, s.fake.silent = nil, []int32{otherBroker.ID}
 				}
 			})
-			time.Sleep(SilenceDelay - 2*ObserveInterval)
+			time.Sleep(steer.SilenceDelay - 2*steer.ObserveInterval)
 			s.fake.change(func() { s.fake.raises++ })
 			if refused, _ := c.hintOf(); refused {
 				t.Error("it was refused")
@@ -219,11 +220,11 @@ func TestJavaIsToldOfASilentNodeUntilItIsToldToRebootstrap(t *testing.T) {
 		time.Sleep(time.Second)
 		s.fake.change(func() { s.fake.idle, s.fake.silent = nil, []int32{otherBroker.ID} })
 		for began := time.Now(); ; {
-			time.Sleep(2 * ObserveInterval)
+			time.Sleep(2 * steer.ObserveInterval)
 			resp := ask[*kmsg.MetadataResponse](c, &kmsg.MetadataRequest{Version: 13})
 			if resp.ErrorCode == kerr.RebootstrapRequired.Code {
 				return
-			} else if len(resp.Brokers) != 2 || time.Since(began) > 2*RebootstrapDelay {
+			} else if len(resp.Brokers) != 2 || time.Since(began) > 2*steer.RebootstrapDelay {
 				t.Fatalf("after %v it is told of %d nodes, and not to rebootstrap", time.Since(began), len(resp.Brokers))
 			}
 		}
@@ -255,10 +256,10 @@ func TestFranzGoIsNotGivenTheAddressOfAnOwnerThatClientsCannotReach(t *testing.T
 			if consumer, tool, other := listed("kgo", topic), listed("kgo"), listed("sarama", topic); consumer || !tool || !other {
 				t.Errorf("it is listed for a consumer: %v, with all topics: %v, for another client: %v", consumer, tool, other)
 			}
-			time.Sleep(LingerTime)
+			time.Sleep(steer.LingerTime)
 		}
 		s.fake.change(func() { s.fake.idle, s.fake.silent, s.fake.shunned = []wire.Broker{otherBroker}, nil, nil })
-		if time.Sleep(2 * ObserveInterval); !listed("kgo", topic) {
+		if time.Sleep(2 * steer.ObserveInterval); !listed("kgo", topic) {
 			t.Error("it is not listed once it is back")
 		}
 	})
@@ -275,7 +276,7 @@ func TestFranzGosMetadataKeepsAnAliasForAWhile(t *testing.T) {
 		if producer, tool, other := aliased("kgo", topic), aliased("kgo"), aliased("sarama", topic); !producer || tool || other {
 			t.Errorf("it is kept for a producer: %v, for a list of all topics: %v, for another client: %v", producer, tool, other)
 		}
-		if time.Sleep(LingerTime); aliased("kgo", topic) {
+		if time.Sleep(steer.LingerTime); aliased("kgo", topic) {
 			t.Error("it is kept for good")
 		}
 	})
@@ -286,7 +287,7 @@ func TestOnlyTheConnectionThatJavaBootstrappedOnIsClosed(t *testing.T) {
 		inVirtualTime(t, Config{HealthyBootstrap: true}, func(t *testing.T, s *testServer) {
 			c := s.greet("apache-kafka-java", "4.4.0", discovered)
 			ask[*kmsg.MetadataResponse](c, &kmsg.MetadataRequest{Version: 13})
-			c.SetReadDeadline(time.Now().Add(2 * SeedTime))
+			c.SetReadDeadline(time.Now().Add(2 * steer.SeedTime))
 			if _, err := c.Read(make([]byte, 1)); errors.Is(err, os.ErrDeadlineExceeded) != discovered {
 				t.Errorf("discovered %v: %v", discovered, err)
 			}
@@ -306,7 +307,7 @@ func TestJavaStaysForAWhileAtANodeThatAnswersIfAnotherIsFrozen(t *testing.T) {
 		s.silence(otherBroker)
 		java := member("apache-kafka-java")
 		during, other := stays(java), stays(member("other"))
-		if time.Sleep(StayPatience); before || !during || other || stays(java) {
+		if time.Sleep(steer.StayPatience); before || !during || other || stays(java) {
 			t.Errorf("it stays before: %v, during: %v, and for good: %v; another client stays: %v", before, during, stays(java), other)
 		}
 	})
@@ -364,7 +365,7 @@ func TestALibrdkafkaProducersMetadataKeepsTheBrokersAtWhichItMayHaveRequests(t *
 			if p, n, c := hostFor(producer), hostFor(newConnection), hostFor(consumer); p != want || n != want || c != "" {
 				t.Errorf("frozen %v: it is at %q for a producer, %q on a new connection, and %q for a consumer", frozen, p, n, c)
 			}
-			if time.Sleep(LingerTime); hostFor(producer) != "" {
+			if time.Sleep(steer.LingerTime); hostFor(producer) != "" {
 				t.Error("it is kept for good")
 			}
 		})

@@ -8,6 +8,7 @@ import (
 	"driftlog/internal/catalog"
 	"driftlog/internal/format"
 	"driftlog/internal/kafka/compat"
+	"driftlog/internal/kafka/steer"
 	"driftlog/internal/kafka/wire"
 	"driftlog/internal/log/lane"
 )
@@ -67,7 +68,7 @@ type Routes interface {
 	// Brokers are the live nodes, in the order of their ids.
 	Brokers() []wire.Broker
 	// Nodes has them too, with more that is of the same moment.
-	Nodes() Nodes
+	Nodes() steer.Nodes
 	// Leader is the owner of a partition's lane. If no live one is known, only the epoch is set.
 	Leader(p format.Partition) (owner wire.Broker, leaderEpoch int32, ok bool)
 	// Server is Leader for Metadata. If a partition has had no owner for too long, it is a node that serves its readers.
@@ -81,7 +82,7 @@ type Routes interface {
 	// InCrew reports whether this node owns a lane, or has its seat there.
 	InCrew(lane format.LaneID) bool
 	// Map says to which nodes one client goes in place of a Leader or a Server. It is nil if there are none for any client.
-	Map(client compat.Client) Map
+	Map(client compat.Client) steer.Map
 	// WideNodes are the ids of all that a client's map leads to, in order, if any node wants that map to be wide. Otherwise there are none.
 	WideNodes(client compat.Client) []int32
 	// Deputies are other nodes that will take a lane's appends in place of this one. There may be none.

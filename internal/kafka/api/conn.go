@@ -11,6 +11,7 @@ import (
 
 	"driftlog/internal/auth"
 	"driftlog/internal/kafka/compat"
+	"driftlog/internal/kafka/steer"
 	"driftlog/internal/kafka/transport"
 	"driftlog/internal/kafka/wire"
 	"driftlog/internal/timing"
@@ -28,8 +29,8 @@ type conn struct {
 
 	// client knows what kind of client it is, route where that should go, and pause what it is told when the node stops.
 	client *compat.Conn
-	route  Router
-	pause  *PauseState
+	route  steer.Router
+	pause  *steer.PauseState
 
 	// These belong to the reader.
 	login    login

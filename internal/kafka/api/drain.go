@@ -6,24 +6,25 @@ import (
 	"time"
 
 	"driftlog/internal/kafka/compat"
+	"driftlog/internal/kafka/steer"
 )
 
-// This file carries out the steps of an orderly stop. [Drain] says why each is needed.
+// This file carries out the steps of an orderly stop. [steer.Drain] says why each is needed.
 
 // PauseProducers is the first step of a stop. It returns once no producer that a refusal would harm has a request here, or the context ends.
 // dismiss closes their connections.
 func (s *Server) PauseProducers(ctx context.Context) (dismiss func()) {
 	s.drain.Begin()
-	go s.closeWhenIdle(s.connsWhere((*PauseState).PauseNextConnection)) // closing a TLS connection writes to it
+	go s.closeWhenIdle(s.connsWhere((*steer.PauseState).PauseNextConnection)) // closing a TLS connection writes to it
 	s.AwaitProducers(ctx)
 	return func() {
-		for _, c := range s.connsWhere((*PauseState).ClosesAfterHandOver) {
+		for _, c := range s.connsWhere((*steer.PauseState).ClosesAfterHandOver) {
 			go c.Finish() // likewise
 		}
 	}
 }
 
-func (s *Server) connsWhere(chosen func(*PauseState) bool) (conns []*conn) {
+func (s *Server) connsWhere(chosen func(*steer.PauseState) bool) (conns []*conn) {
 	for _, protocol := range s.transport.Protocols() {
 		if c := protocol.(*conn); chosen(c.pause) {
 			conns = append(conns, c)

@@ -17,6 +17,7 @@ import (
 	"driftlog/internal/catalog"
 	"driftlog/internal/format"
 	"driftlog/internal/kafka/compat"
+	"driftlog/internal/kafka/steer"
 	"driftlog/internal/kafka/wire"
 	"driftlog/internal/log/lane"
 	"driftlog/internal/pause"
@@ -30,7 +31,7 @@ var otherBroker = wire.Broker{ID: 2, Host: "other", Port: 9092, Zone: "b"}
 type fakeBackend struct {
 	inDoubt atomic.Bool
 
-	wide WideClients
+	wide steer.WideClients
 	// catchUp is set while the node is behind.
 	catchUp atomic.Pointer[func() error]
 	// noGroupOwner is set while no group has an owner.
@@ -309,17 +310,20 @@ func (b *fakeBackend) Brokers() []wire.Broker {
 }
 
 // Nodes has one crew, of all that are listed. Each client's map has them all, but for the spared.
-func (b *fakeBackend) Nodes() Nodes {
+func (b *fakeBackend) Nodes() steer.Nodes {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	crew, epoch, spared := Crew{Owner: b.self.ID}, fakeLeaderEpoch+b.raises, b.spared
+	crew, epoch, spared := steer.Crew{Owner: b.self.ID}, fakeLeaderEpoch+b.raises, b.spared
 	for _, member := range b.idle {
 		crew.Members = append(crew.Members, member.ID)
 	}
 	crew.For = func(compat.Client) []int32 {
 		return slices.DeleteFunc(append([]int32{crew.Owner}, crew.Members...), func(id int32) bool { return slices.Contains(spared, id) })
 	}
-	return Nodes{append([]wire.Broker{b.self}, b.idle...), b.silent, b.shunned, []Crew{crew}, func(format.Partition) int32 { return epoch }, b.storeless, b.storeless}
+	return steer.Nodes{
+		Brokers: append([]wire.Broker{b.self}, b.idle...), Silent: b.silent, Shunned: b.shunned, Crews: []steer.Crew{crew},
+		LeaderEpoch: func(format.Partition) int32 { return epoch }, StoreSilent: b.storeless, Storeless: b.storeless,
+	}
 }
 
 func (b *fakeBackend) Server(topic *catalog.Topic, index int32) (wire.Broker, int32, bool) {
@@ -338,7 +342,7 @@ func (b *fakeBackend) LaneOf(format.Partition) (format.LaneID, bool) { return 0,
 
 func (b *fakeBackend) InCrew(format.LaneID) bool { return false }
 
-func (b *fakeBackend) Map(client compat.Client) Map {
+func (b *fakeBackend) Map(client compat.Client) steer.Map {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if b.crew == nil {

@@ -15,6 +15,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kgo"
 	"github.com/twmb/franz-go/pkg/kmsg"
 
+	"driftlog/internal/kafka/steer"
 	"driftlog/internal/kafka/wire"
 	"driftlog/test/known"
 )
@@ -83,9 +84,9 @@ func (s *testServer) memberWithALateAlias(try int) *lateAlias {
 	}()
 	time.Sleep(time.Second)
 	s.fake.change(func() { s.fake.idle, s.fake.silent = []wire.Broker{otherBroker}, []int32{thirdBroker.ID} })
-	time.Sleep(SilenceDelay / 2)
+	time.Sleep(steer.SilenceDelay / 2)
 	s.fake.change(func() { s.fake.raises++ })
-	time.Sleep(RaisePatience)
+	time.Sleep(steer.RaisePatience)
 	s.fake.change(func() { s.fake.idle, s.fake.silent = []wire.Broker{otherBroker, thirdBroker}, nil })
 	time.Sleep(time.Second)
 	return m
@@ -142,7 +143,7 @@ func givesUpAtADeath(t *testing.T, after time.Duration) (gaveUp bool) {
 }
 
 func TestAFranzGoMemberOutlivesTheDeathOfACoordinatorThatWasAnAliasLongAgo(t *testing.T) {
-	if givesUpAtADeath(t, LingerTime) {
+	if givesUpAtADeath(t, steer.LingerTime) {
 		t.Error("it gave up its session")
 	}
 }
@@ -186,7 +187,7 @@ func TestOnlyFranzGosClassicMembersDelayAStop(t *testing.T) {
 		}
 		ask[*kmsg.HeartbeatResponse](franz, heartbeat)
 		ask[*kmsg.HeartbeatResponse](franz, heartbeat)
-		if quick, slow := stays(0), stays(time.Second); quick != SilenceDelay+RefreshTime || slow != RefreshTime {
+		if quick, slow := stays(0), stays(time.Second); quick != steer.SilenceDelay+steer.RefreshTime || slow != steer.RefreshTime {
 			t.Errorf("it stays for %v after a quick hand-over, and %v after a slow one", quick, slow)
 		}
 		if franz.Close(); stays(0) != 0 {
@@ -196,19 +197,19 @@ func TestOnlyFranzGosClassicMembersDelayAStop(t *testing.T) {
 }
 
 func TestANodeThatIsNoCoordinatorDelaysItsStopWhileMembersMayListAnotherThatHasGone(t *testing.T) {
-	const farewell = SilenceDelay + RefreshTime
+	const farewell = steer.SilenceDelay + steer.RefreshTime
 	for name, test := range map[string]struct {
 		silent     []int32
 		ago, stays time.Duration
 	}{
 		"both at once":            {nil, 0, farewell},
-		"the other just before":   {nil, SilenceDelay, farewell},
-		"the other long before":   {nil, farewell + 3*ObserveInterval, 0},
+		"the other just before":   {nil, steer.SilenceDelay, farewell},
+		"the other long before":   {nil, farewell + 3*steer.ObserveInterval, 0},
 		"the other is only quiet": {[]int32{thirdBroker.ID}, 0, 0},
 	} {
 		inVirtualTime(t, Config{}, func(t *testing.T, s *testServer) {
 			s.fake.change(func() { s.fake.idle = []wire.Broker{otherBroker, thirdBroker} })
-			time.Sleep(time.Second + ObserveInterval/2)
+			time.Sleep(time.Second + steer.ObserveInterval/2)
 			s.fake.change(func() { s.fake.idle, s.fake.silent = []wire.Broker{otherBroker}, test.silent })
 			time.Sleep(test.ago + time.Millisecond)
 			left := time.Now()

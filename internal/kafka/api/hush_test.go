@@ -12,6 +12,7 @@ import (
 
 	"driftlog/internal/format"
 	"driftlog/internal/kafka/compat"
+	"driftlog/internal/kafka/steer"
 	"driftlog/internal/log/lane"
 )
 
@@ -29,7 +30,7 @@ func TestANodeThatIsToStopPausesJavaWithoutIdempotenceAndAnswersItFirst(t *testi
 			t.Fatal("the node would go on to refuse appends while Java has one in flight")
 		}
 		s.fake.stopHolding()
-		for c, want := range map[*rawClient]time.Duration{java: DrainThrottle, other: 0} {
+		for c, want := range map[*rawClient]time.Duration{java: steer.DrainThrottle, other: 0} {
 			resp := receive[*kmsg.ProduceResponse](c, req)
 			if resp.Topics[0].Partitions[0].ErrorCode != 0 || int64(resp.ThrottleMillis) != want.Milliseconds() {
 				t.Errorf("got %+v, want an ack and a pause of %v", resp, want)
@@ -54,8 +55,8 @@ func TestANodeThatIsToStopPausesKafkaPythonAndLeavesItsConnectionOpen(t *testing
 		}
 		s.fake.stopHolding()
 		resp := receive[*kmsg.ProduceResponse](c, req)
-		if resp.Topics[0].Partitions[0].ErrorCode != 0 || int64(resp.ThrottleMillis) != DrainThrottle.Milliseconds() {
-			t.Errorf("got %+v, want an ack and a pause of %v", resp, DrainThrottle)
+		if resp.Topics[0].Partitions[0].ErrorCode != 0 || int64(resp.ThrottleMillis) != steer.DrainThrottle.Milliseconds() {
+			t.Errorf("got %+v, want an ack and a pause of %v", resp, steer.DrainThrottle)
 		}
 		(<-hushed)()
 		synctest.Wait()
@@ -149,8 +150,8 @@ func TestAStoppingNodePausesAProducerThatWasIdleWithItsFirstRefusalAndAtOnce(t *
 					t.Fatal("the reply waits for the store")
 				}
 				resp := receive[*kmsg.ProduceResponse](c, req)
-				if int64(resp.ThrottleMillis) != DrainThrottle.Milliseconds() {
-					t.Errorf("got a pause of %d ms, want %v", resp.ThrottleMillis, DrainThrottle)
+				if int64(resp.ThrottleMillis) != steer.DrainThrottle.Milliseconds() {
+					t.Errorf("got a pause of %d ms, want %v", resp.ThrottleMillis, steer.DrainThrottle)
 				}
 				for _, p := range resp.Topics[0].Partitions {
 					expectCode(t, "its batch", p.ErrorCode, kerr.NotLeaderForPartition)
@@ -192,8 +193,8 @@ func TestAStoppingNodeThatLingersTakesTheBatchesOfAProducerThatWasIdle(t *testin
 			s.fake.stopHolding()
 			for range 2 {
 				resp := receive[*kmsg.ProduceResponse](c, req)
-				if resp.Topics[0].Partitions[1].ErrorCode != 0 || int64(resp.ThrottleMillis) != DrainThrottle.Milliseconds() {
-					t.Errorf("got %+v, want an ack and a pause of %v", resp, DrainThrottle)
+				if resp.Topics[0].Partitions[1].ErrorCode != 0 || int64(resp.ThrottleMillis) != steer.DrainThrottle.Milliseconds() {
+					t.Errorf("got %+v, want an ack and a pause of %v", resp, steer.DrainThrottle)
 				}
 			}
 		}
@@ -223,8 +224,8 @@ func TestANodeThatIsToStopClosesAnIdleProducersConnectionAndPausesItsNextOne(t *
 		if after := time.Since(acked); after < compat.WireGap || after > 2*compat.WireGap {
 			t.Errorf("it is closed %v after its last ack, want %v to read that", after, compat.WireGap)
 		}
-		if _, pause := s.pauseOnGreeting(java, "till"); pause != DrainThrottle {
-			t.Errorf("its next connection is paused for %v, want %v", pause, DrainThrottle)
+		if _, pause := s.pauseOnGreeting(java, "till"); pause != steer.DrainThrottle {
+			t.Errorf("its next connection is paused for %v, want %v", pause, steer.DrainThrottle)
 		}
 		for _, other := range [][2]string{{java, "reader"}, {"librdkafka", "till"}, {"kafka-python", "till"}} {
 			if _, pause := s.pauseOnGreeting(other[0], other[1]); pause != 0 {

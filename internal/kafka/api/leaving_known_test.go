@@ -14,6 +14,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kgo"
 
 	"driftlog/internal/kafka/compat"
+	"driftlog/internal/kafka/steer"
 	"driftlog/internal/kafka/wire"
 	"driftlog/test/known"
 )
@@ -72,9 +73,9 @@ func TestStockFranzGoLeavesAFrozenNodeWithinThreeSeconds(t *testing.T) {
 				path.failed.Store(true)
 				began, acked := time.Now(), make(chan error, 1)
 				client.Produce(t.Context(), &kgo.Record{Partition: 1}, func(_ *kgo.Record, err error) { acked <- err })
-				time.Sleep(SilenceDelay)
+				time.Sleep(steer.SilenceDelay)
 				s.fake.change(func() { s.fake.idle, s.fake.crew, s.fake.silent = nil, nil, []int32{otherBroker.ID} })
-				time.Sleep(SilenceDelay / 2)
+				time.Sleep(steer.SilenceDelay / 2)
 				s.fake.change(func() { s.fake.raises++ })
 				for len(acked) == 0 {
 					if send(c.meanwhile...); time.Since(began) > time.Hour {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/twmb/franz-go/pkg/kmsg"
 
+	"driftlog/internal/kafka/steer"
 	"driftlog/internal/kafka/wire"
 	"driftlog/test/known"
 )
@@ -51,7 +52,7 @@ func TestANodeThatHasLostTheStoreAndItsPeersListsThemAndHangsUp(t *testing.T) {
 			} else {
 				expect("In doubt", 1+len(test.left), false)
 			}
-			if time.Sleep(2 * AbsenceMemory); test.marooned {
+			if time.Sleep(2 * steer.AbsenceMemory); test.marooned {
 				expect("Much later", 1+len(peers), true)
 			} else {
 				expect("Much later", 1+len(test.left), false)

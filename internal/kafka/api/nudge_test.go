@@ -8,6 +8,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
 
+	"driftlog/internal/kafka/steer"
 	"driftlog/internal/kafka/wire"
 	"driftlog/internal/log/lane"
 )
@@ -35,22 +36,22 @@ func TestASilentNodeCostsAKnownConsumerOnePartitionOfOneFetch(t *testing.T) {
 }
 
 func TestAFetchThatIsWaitingIsNudgedAsSoonAsThatIsDue(t *testing.T) {
-	const raiseTime = 2 * ObserveInterval
+	const raiseTime = 2 * steer.ObserveInterval
 	for name, test := range map[string]struct {
 		shunned []int32
 		want    time.Duration
-	}{"a node that may have stalled": {nil, SilenceDelay}, "a node that has said so": {[]int32{otherBroker.ID}, raiseTime}} {
+	}{"a node that may have stalled": {nil, steer.SilenceDelay}, "a node that has said so": {[]int32{otherBroker.ID}, raiseTime}} {
 		inVirtualTime(t, Config{}, func(t *testing.T, s *testServer) {
 			s.fake.change(func() { s.fake.idle = []wire.Broker{otherBroker} })
 			c, req := s.dialAs("kgo", "v1.22.4"), longPoll(0, 0)
-			time.Sleep(time.Second + ObserveInterval/2)
+			time.Sleep(time.Second + steer.ObserveInterval/2)
 			c.send(req)
 			time.Sleep(time.Second)
 			s.fake.change(func() { s.fake.idle, s.fake.silent, s.fake.shunned = nil, []int32{otherBroker.ID}, test.shunned })
 			began := time.Now()
 			time.AfterFunc(raiseTime, func() { s.fake.change(func() { s.fake.raises++ }) })
 			expectCode(t, name, c.fetched(req)[0].ErrorCode, kerr.NotLeaderForPartition)
-			if took := time.Since(began); took < test.want || took > test.want+ObserveInterval {
+			if took := time.Since(began); took < test.want || took > test.want+steer.ObserveInterval {
 				t.Errorf("%s: the nudge came after %v, want %v", name, took, test.want)
 			}
 		})
@@ -76,29 +77,29 @@ func TestEachAbsenceCallsForOneNudge(t *testing.T) {
 		broker      int32
 		from, until time.Duration
 	}
-	const second, soon = time.Second, RelapseTime / 2
+	const second, soon = time.Second, steer.RelapseTime / 2
 	for name, test := range map[string]struct {
 		silences, departures []spell
 		want                 []time.Duration
 	}{
-		"a short pause": {silences: []spell{{2, 0, SilenceDelay - ObserveInterval}}},
-		"a long pause":  {silences: []spell{{2, 0, time.Hour}}, want: []time.Duration{SilenceDelay}},
-		"two nodes":     {silences: []spell{{2, 0, time.Hour}, {3, second, time.Hour}}, want: []time.Duration{SilenceDelay, second + SilenceDelay}},
+		"a short pause": {silences: []spell{{2, 0, steer.SilenceDelay - steer.ObserveInterval}}},
+		"a long pause":  {silences: []spell{{2, 0, time.Hour}}, want: []time.Duration{steer.SilenceDelay}},
+		"two nodes":     {silences: []spell{{2, 0, time.Hour}, {3, second, time.Hour}}, want: []time.Duration{steer.SilenceDelay, second + steer.SilenceDelay}},
 		"a node that flaps": {
 			silences: []spell{{2, 0, 2 * second}, {2, 4 * second, 6 * second}, {2, 8 * second, 10 * second}},
-			want:     []time.Duration{SilenceDelay, 4*second + SilenceDelay, 8*second + SilenceDelay},
+			want:     []time.Duration{steer.SilenceDelay, 4*second + steer.SilenceDelay, 8*second + steer.SilenceDelay},
 		},
 		"a node that relapses": {
 			silences: []spell{{2, 0, 2 * second}, {2, 2*second + soon, 5 * second}, {2, 5*second + soon, 8 * second}},
-			want:     []time.Duration{SilenceDelay, 2*second + soon, 5*second + soon},
+			want:     []time.Duration{steer.SilenceDelay, 2*second + soon, 5*second + soon},
 		},
-		"two departures": {departures: []spell{{3, 0, time.Hour}, {2, second, time.Hour}}, want: []time.Duration{SilenceDelay, second + SilenceDelay}},
+		"two departures": {departures: []spell{{3, 0, time.Hour}, {2, second, time.Hour}}, want: []time.Duration{steer.SilenceDelay, second + steer.SilenceDelay}},
 	} {
 		inVirtualTime(t, Config{}, func(t *testing.T, s *testServer) {
 			c := s.dialAs("kgo", "v1.22.4")
 			var got []time.Duration
-			time.Sleep(ObserveInterval / 2) // each step is between two rolls
-			for now := -second; now < time.Minute; now += ObserveInterval {
+			time.Sleep(steer.ObserveInterval / 2) // each step is between two rolls
+			for now := -second; now < time.Minute; now += steer.ObserveInterval {
 				s.fake.change(func() {
 					s.fake.idle, s.fake.silent = nil, nil
 					for _, id := range []int32{2, 3} {
@@ -113,7 +114,7 @@ func TestEachAbsenceCallsForOneNudge(t *testing.T) {
 						s.fake.raises++
 					}
 				})
-				time.Sleep(ObserveInterval)
+				time.Sleep(steer.ObserveInterval)
 				if c.fetch(fetchRequestAt(12, 0))[0].ErrorCode != 0 {
 					got = append(got, now)
 				}
@@ -121,7 +122,7 @@ func TestEachAbsenceCallsForOneNudge(t *testing.T) {
 			if !slices.Equal(got, test.want) {
 				t.Errorf("%s: nudges at %v, want %v", name, got, test.want)
 			}
-			time.Sleep(AbsenceMemory)
+			time.Sleep(steer.AbsenceMemory)
 			if at, remembered := s.nodes.LastDeparture(); remembered {
 				t.Errorf("%s: an absence since %v is remembered", name, at)
 			}
@@ -151,7 +152,7 @@ func TestANodeThatHasGoneLingersInMetadataOnlyForClientsThatNeedIt(t *testing.T)
 				t.Errorf("librdkafka asks about %d topics, and is told of %v", len(topics), got)
 			}
 		}
-		if time.Sleep(LingerTime); listed("") != 1 {
+		if time.Sleep(steer.LingerTime); listed("") != 1 {
 			t.Error("it lingers for good")
 		}
 	})

@@ -12,6 +12,7 @@ import (
 	"driftlog/internal/batch/batchtest"
 	"driftlog/internal/format"
 	"driftlog/internal/kafka/compat"
+	"driftlog/internal/kafka/steer"
 	"driftlog/internal/kafka/wire"
 )
 
@@ -107,9 +108,9 @@ func TestNoReaderIsSentAwayFromItsOneLeader(t *testing.T) {
 			if leader := ask[*kmsg.MetadataResponse](c, metadataRequest(6, "events")).Topics[0].Partitions[1].Leader; leader != s.fake.self.ID {
 				t.Fatalf("its one leader is %d", leader)
 			}
-			for range 3 * StrayGraceOfReader / StrayLookInterval {
+			for range 3 * steer.StrayGraceOfReader / steer.StrayLookInterval {
 				c.fetch(fetchRequestAt(version, 0, 0))
-				time.Sleep(StrayLookInterval)
+				time.Sleep(steer.StrayLookInterval)
 			}
 			if got := testutil.ToFloat64(nudges); (got == 0) != spared {
 				t.Errorf("Fetch v%d was nudged %v times", version, got)

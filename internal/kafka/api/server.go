@@ -21,6 +21,7 @@ import (
 	"driftlog/internal/coordinator/transaction"
 	"driftlog/internal/format"
 	"driftlog/internal/kafka/compat"
+	"driftlog/internal/kafka/steer"
 	"driftlog/internal/kafka/transport"
 	"driftlog/internal/pause"
 	"driftlog/internal/timing"
@@ -59,7 +60,7 @@ type Config struct {
 	// Hurry is told that a member of one of this node's groups will be waiting on its commits until then. It may be nil.
 	Hurry func(until time.Time)
 	// Wide is where the server notes who should have a wide map.
-	Wide *WideClients
+	Wide *steer.WideClients
 	// compat.OldestGreeters is where it notes the clients that the next process must know too.
 	OldestGreeters *compat.OldestGreeters
 	// Visits is where the server notes that clients reach it.
@@ -83,9 +84,9 @@ type Server struct {
 	largeCharges   *semaphore.Weighted
 	// clients are told apart, and steering sends them to their brokers. nodes and drain are what that goes by.
 	clients  *compat.Registry
-	steering Policy
-	nodes    *Tracker
-	drain    Drain
+	steering steer.Policy
+	nodes    *steer.Tracker
+	drain    steer.Drain
 
 	ctx        context.Context // ends with Shutdown
 	background sync.WaitGroup
@@ -95,7 +96,7 @@ type Server struct {
 func NewServer(backend Backend, config Config) *Server {
 	config.Visits = cmp.Or(config.Visits, new(Visits))
 	config.OldestGreeters = cmp.Or(config.OldestGreeters, new(compat.OldestGreeters))
-	config.Wide = cmp.Or(config.Wide, new(WideClients))
+	config.Wide = cmp.Or(config.Wide, new(steer.WideClients))
 	config.Logger = cmp.Or(config.Logger, slog.Default())
 	config.Groups = cmp.Or(config.Groups, group.NewCoordinator(shard.NewHost(shard.Config{}), group.Config{}))
 	config.Transactions = cmp.Or(config.Transactions, transaction.NewCoordinator(shard.NewHost(shard.Config{}), transaction.Config{}))
@@ -116,8 +117,8 @@ func NewServer(backend Backend, config Config) *Server {
 	})
 	s.ctx, s.largeCharges = s.transport.Context(), semaphore.NewWeighted(int64(s.largeChargesBytes()))
 	s.clients = compat.NewRegistry(s.transport.TimeOf(0), config.OldestGreeters, newWorkaroundLog(config.Logger, config.Metrics))
-	s.nodes = NewTracker(backend)
-	s.steering = &Direct{
+	s.nodes = steer.NewTracker(backend)
+	s.steering = &steer.Direct{
 		Cluster: backend, Tracker: s.nodes, Clients: s.clients, Wide: config.Wide,
 		HealthyBootstrap: config.HealthyBootstrap, BootstrapHost: config.BootstrapHost, BootstrapPort: config.BootstrapPort,
 		WokeAt: config.Pauses.WokeAt, Crowded: func() bool { return s.Crowding() > 0 }, Jitter: rand.N[time.Duration],
@@ -127,7 +128,7 @@ func NewServer(backend Backend, config Config) *Server {
 }
 
 func (s *Server) trackNodes() {
-	ticker := time.NewTicker(ObserveInterval)
+	ticker := time.NewTicker(steer.ObserveInterval)
 	defer ticker.Stop()
 	for {
 		select {

@@ -8,11 +8,12 @@ import (
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"driftlog/internal/kafka/compat"
+	"driftlog/internal/kafka/steer"
 )
 
 func TestAWideMapDealsANodesPartitionsEvenlyToListedIDsAndOnlyForAProducer(t *testing.T) {
 	s := startTCP(t)
-	if _, err := s.fake.CreateTopic(t.Context(), "wide", 4*WideConnections, nil, false); err != nil {
+	if _, err := s.fake.CreateTopic(t.Context(), "wide", 4*steer.WideConnections, nil, false); err != nil {
 		t.Fatal(err)
 	}
 	leaders := func(software string, producer bool) map[int32]int {

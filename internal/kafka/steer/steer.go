@@ -1,4 +1,4 @@
-package api
+package steer
 
 import (
 	"time"
@@ -139,3 +139,6 @@ type Redirect struct {
 
 // Leaves reports whether the partition is not read here.
 func (r Redirect) Leaves() bool { return r.Refused || r.Preferred }
+
+// An instant is the time since the server started. It is never 0, which stands for none.
+type instant = time.Duration

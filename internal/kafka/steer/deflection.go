@@ -1,4 +1,4 @@
-package api
+package steer
 
 import (
 	"driftlog/internal/format"
