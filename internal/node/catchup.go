@@ -46,12 +46,12 @@ func (n *Node) keepUp(ctx context.Context) {
 	}
 }
 
-// Behind implements [api.Topics].
+// Behind implements [api.Access].
 func (n *Node) Behind() bool {
 	return n.pauses.PausedSince(n.began.Add(time.Duration(n.caughtUpAt.Load())))
 }
 
-// CatchUp implements [api.Topics]. A node that has no ACLs to apply goes on after one failure.
+// CatchUp implements [api.Access]. A node that has no ACLs to apply goes on after one failure.
 func (n *Node) CatchUp(ctx context.Context) error {
 	for n.Behind() {
 		done := n.catchingUp.DoChan("", func() (any, error) {

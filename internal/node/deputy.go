@@ -89,7 +89,7 @@ func (n *Node) listsShard(shard format.Shard) bool {
 	return n.shards.IsOpen(shard)
 }
 
-// Coordinator implements [api.Routes].
+// Coordinator implements [api.Coordinators].
 //
 // A stock consumer that is sent to a frozen coordinator waits 30 s there, which is most of its session, and the view names a
 // node for about a second after it has frozen. So a node has to answer before it is named. If it is silent the
@@ -111,7 +111,7 @@ func (n *Node) Coordinator(ctx context.Context, group string) (wire.Broker, bool
 	return n.Self(), true
 }
 
-// Home implements [api.Routes].
+// Home implements [api.Coordinators].
 func (n *Node) Home(group string) (_ wire.Broker, direct bool) {
 	view, shard := n.View(), format.ShardOf(group)
 	switch owner := view.ShardOwner(shard); {

@@ -28,7 +28,7 @@ const (
 
 var errInDoubt = errors.New("this node has not been able to read the catalog lately, so its users and ACLs may be out of date")
 
-// InDoubt implements [api.Topics].
+// InDoubt implements [api.Access].
 func (n *Node) InDoubt() bool { return n.catalogAge() > policyLife || !n.admitted.Load() }
 
 func (n *Node) catalogAge() time.Duration { return n.now() - time.Duration(n.confirmedAt.Load()) }

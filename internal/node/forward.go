@@ -133,7 +133,7 @@ func (n *Node) before(instant *atomic.Int64) bool {
 	return until != 0 && n.now() < until
 }
 
-// Lingers is for [api.Backend].
+// Lingers is for [steer.Cluster].
 func (n *Node) Lingers() bool {
 	return forward.ViewRoutes{View: n.cluster.View(), Lingering: n.before(&n.lingering.takesUntil)}.Lingers()
 }

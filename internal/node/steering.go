@@ -12,7 +12,7 @@ import (
 	"driftlog/internal/serve/replica"
 )
 
-// This file is the node's part in reads: its feeds, its replicas, and its [api.Steering].
+// This file is the node's part in reads: its feeds, its replicas, and the zones of its [steer.Cluster].
 
 func (n *Node) assembleReads() {
 	metrics := feed.NewMetrics(n.registry, n.metrics.crossZone.WithLabelValues("feed"))

@@ -28,6 +28,13 @@ import (
 	"driftlog/internal/log/part"
 )
 
+// An Appender takes batches to the owners of their partitions.
+type Appender interface {
+	// Append does not block. Batches take effect in the order of the calls. The slice belongs
+	// to the lanes until each element's Waiter has been called.
+	Append(appends []lane.Append)
+}
+
 const (
 
 	// produceEntryBytes is what each topic and each partition of a request takes, with its reply.
@@ -93,7 +100,7 @@ var producePool = sync.Pool{New: func() any { return new(produce) }}
 // Ready decodes a Produce request, and reports false if it needs to wait for anything or is at fault as a whole.
 func (c *call) Ready() bool {
 	body, err := c.readHeader()
-	if err != nil || c.conn.server.backend.Behind() {
+	if err != nil || c.conn.server.backend.Access.Behind() {
 		return false
 	}
 	c.decoded = producePool.Get().(*produce)
@@ -242,7 +249,7 @@ func (p *produce) submit(c *call, finder *topicFinder) {
 	p.began = p.conn.server.beginAppend()
 	c.Promise(&p.promise, p)
 	if len(p.appends) > 0 {
-		p.conn.server.backend.Append(p.appends)
+		p.conn.server.backend.Appender.Append(p.appends)
 	}
 	p.client.LookBehind()
 	p.countDown()
@@ -422,9 +429,9 @@ func (p *produce) redirect() {
 	ctx, cancel := p.conn.storeContext()
 	defer cancel()
 	ownerless := map[format.Partition]bool{}
-	if p.storedNothing() && !(p.client.EndsSoonest(p.appends) && s.backend.Forwards()) {
+	if p.storedNothing() && !(p.client.EndsSoonest(p.appends) && s.backend.Routes.Forwards()) {
 		for _, a := range p.appends {
-			_, _, owned := s.backend.Leader(a.Partition)
+			_, _, owned := s.backend.Routes.Leader(a.Partition)
 			ownerless[a.Partition] = !owned
 		}
 		awaitOwners(ctx)
@@ -472,7 +479,9 @@ func (p *produce) EncodeReply(on transport.Occasion) (sendAt instant, last bool)
 	return sendAt, verdict.Last || verdict.Failed && p.Acks == 0
 }
 
-func (s *Server) takesAppends(p format.Partition) bool { return s.backend.Forwards() || s.owns(p) }
+func (s *Server) takesAppends(p format.Partition) bool {
+	return s.backend.Routes.Forwards() || s.owns(p)
+}
 
 func (s *Server) countRefusal(code int16) {
 	s.metrics.refusedBatches.WithLabelValues(kerr.TypedErrorForCode(code).Message).Inc()

@@ -24,6 +24,22 @@ import (
 	"driftlog/internal/log/lane"
 )
 
+// A Reader serves the partitions that this node has, or can get.
+type Reader interface {
+	// Read fills in what is in memory, in order, up to maxBytes in all but at least one batch,
+	// and starts to load what is not. It waits only to confirm an ErrOutOfRange.
+	// The channel is closed when reading again might give more.
+	Read(ctx context.Context, reads []lane.Read, maxBytes int) (changed <-chan struct{})
+	// Lookup answers all the questions, sharing their round trips to the store.
+	Lookup(ctx context.Context, lookups []lane.Lookup)
+}
+
+// A ReadMeter counts what readers cost the node.
+type ReadMeter interface {
+	// Sent is told what a fetch was answered with.
+	Sent(reads []lane.Read)
+}
+
 const (
 	// loadWait is how long a fetch that has nothing yet waits for data that is on its way from
 	// the store, even if the client asked for less. It is under the shortest usual request timeout.
@@ -113,7 +129,7 @@ func (f *fetch) run() {
 		f.client.DoneReading(f.server.now())
 		f.setErrorCodes(session != nil)
 		f.withholdRevoked()
-		f.server.backend.Sent(f.reads)
+		f.server.backend.ReadMeter.Sent(f.reads)
 		code = f.refuseWhole()
 	}
 	f.encodeReply(code, session, incremental)
@@ -244,7 +260,7 @@ func (f *fetch) readAll() (changed <-chan struct{}, found findings) {
 	for i := range f.reads {
 		f.reads[i].Waited = waited
 	}
-	changed = f.server.backend.Read(ctx, f.reads, f.MaxBytes)
+	changed = f.server.backend.Reader.Read(ctx, f.reads, f.MaxBytes)
 	found.failed = len(f.reads) < len(f.partitions)
 	for i := range f.reads {
 		read := &f.reads[i]
@@ -350,10 +366,10 @@ func (f *fetch) setErrorCodes(inSession bool) {
 
 // withholdRevoked asks again, since a long poll can outlast the client's right to read, and a pause.
 func (f *fetch) withholdRevoked() {
-	if f.server.config.Guard == nil && !f.server.backend.InDoubt() {
+	if f.server.config.Guard == nil && !f.server.backend.Access.InDoubt() {
 		return
 	}
-	caughtUp := f.call.conn.caughtUp() && !f.server.backend.InDoubt()
+	caughtUp := f.call.conn.caughtUp() && !f.server.backend.Access.InDoubt()
 	finder := f.call.conn.cachedTopicFinder(auth.Read)
 	for _, p := range f.partitions {
 		if _, code := finder.partition(p.Topic, p.Index); !caughtUp {

@@ -22,6 +22,34 @@ import (
 	"driftlog/internal/timing"
 )
 
+// Routes says which nodes serve each partition, before any client is steered. Its answers are hints: a wrong one costs a retry.
+type Routes interface {
+	ClusterID() string
+	// Self is this node. Any node can do a controller's work.
+	Self() wire.Broker
+	// Brokers are the live nodes, in the order of their ids.
+	Brokers() []wire.Broker
+	// Leader is the owner of a partition's lane. If no live one is known, only the epoch is set.
+	Leader(p format.Partition) (owner wire.Broker, leaderEpoch int32, ok bool)
+	// Server is Leader for Metadata. If a partition has had no owner for too long, it is a node that serves its readers.
+	Server(topic *catalog.Topic, index int32) (server wire.Broker, leaderEpoch int32, ok bool)
+	// Interim is for Metadata too. It is a node that holds a partition's appends while a move or a hand-over leaves it no owner.
+	Interim(p format.Partition) (interim wire.Broker, leaderEpoch int32, ok bool)
+	// CrewOf is the lane whose crew serves a partition: the one that has it, or has just released it.
+	CrewOf(p format.Partition) (lane format.LaneID, ok bool)
+	// ZoneServers are the nodes to which a partition's readers may be steered.
+	ZoneServers(p format.Partition) []wire.Broker
+	// RoutesVersion rises whenever Server or ZoneServers may have a new answer.
+	RoutesVersion() uint64
+	// Forwards reports whether this node takes appends for lanes that it does not own.
+	Forwards() bool
+	// AwaitOwners returns at once unless a lane is changing hands. Then it waits for the new
+	// owner, for under a second, which spares the client a wrong answer and a back-off.
+	AwaitOwners(ctx context.Context)
+	// AwaitServers is the same for a client that can do with a Server.
+	AwaitServers(ctx context.Context)
+}
+
 func asksForAll(req *kmsg.MetadataRequest) bool {
 	return req.Topics == nil || req.Version == 0 && len(req.Topics) == 0
 }
@@ -31,7 +59,7 @@ func (s *Server) weighMetadata(_ *call, req *kmsg.MetadataRequest) (bytes int) {
 		bytes += metadataTopicBytes + len(name) + int(partitions)*metadataPartitionBytes
 	}
 	if asksForAll(req) {
-		for _, topic := range s.backend.AllTopics() {
+		for _, topic := range s.backend.Topics.AllTopics() {
 			weigh(topic.Name, topic.Partitions())
 		}
 	}
@@ -103,7 +131,7 @@ func (s *Server) describeRoutes(ctx context.Context, req *kmsg.MetadataRequest, 
 		return replicas
 	})
 
-	resp.ClusterID, resp.ControllerID = new(s.backend.ClusterID()), cluster.Controller
+	resp.ClusterID, resp.ControllerID = new(s.backend.Routes.ClusterID()), cluster.Controller
 	resp.AuthorizedOperations = authorizedOperations(ctx, req.IncludeClusterAuthorizedOperations, auth.Cluster)
 	for _, broker := range cluster.Brokers {
 		if !c.client.SeesRacks() {
@@ -164,11 +192,11 @@ func (s *Server) refreshIfPossible(ctx context.Context) {
 	// A stale list is still of use: clients that ask for nothing else must find the other nodes while this one has no store.
 	ctx, cancel := context.WithTimeout(ctx, timing.Brief)
 	defer cancel()
-	_ = s.backend.RefreshTopics(ctx) // what is known already will do
+	_ = s.backend.Topics.RefreshTopics(ctx) // what is known already will do
 }
 
 func (s *Server) visibleTopics(ctx context.Context) []foundTopic {
-	caller, all := callerOf(ctx), s.backend.AllTopics()
+	caller, all := callerOf(ctx), s.backend.Topics.AllTopics()
 	found := make([]foundTopic, 0, len(all))
 	for _, topic := range all {
 		if caller.Allows(auth.Describe, auth.Topic(topic.Name)) {
@@ -202,7 +230,7 @@ func (s *Server) findTopics(ctx context.Context, refs []wire.TopicRef) (found []
 // A routeView lists every node that it has named as a leader, even one that came or went while
 // a reply was being made. Clients reject a reply that does not.
 type routeView struct {
-	routes  Backend
+	routes  Routes
 	brokers []wire.Broker
 	// replicas holds each listed node's id as a replica list, which its partitions share.
 	replicas map[int32][]int32
@@ -211,8 +239,8 @@ type routeView struct {
 }
 
 func (s *Server) newRouteView() *routeView {
-	v := &routeView{routes: s.backend, replicas: make(map[int32][]int32)}
-	for _, broker := range append(slices.Clip(s.backend.Brokers()), s.backend.Self()) {
+	v := &routeView{routes: s.backend.Routes, replicas: make(map[int32][]int32)}
+	for _, broker := range append(slices.Clip(s.backend.Routes.Brokers()), s.backend.Routes.Self()) {
 		v.list(broker)
 	}
 	return v
@@ -264,5 +292,5 @@ func awaitServers(ctx context.Context) { holdReply(ctx, Routes.AwaitServers) }
 
 func holdReply(ctx context.Context, await func(Routes, context.Context)) {
 	c := connOf(ctx)
-	c.Hold(ctx, func(ctx context.Context) { await(c.server.backend, ctx) })
+	c.Hold(ctx, func(ctx context.Context) { await(c.server.backend.Routes, ctx) })
 }

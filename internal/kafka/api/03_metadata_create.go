@@ -51,7 +51,7 @@ func (s *Server) createMissing(ctx context.Context, topics []foundTopic) {
 	missing := func(f foundTopic) bool {
 		return f.code == kerr.UnknownTopicOrPartition.Code && !slices.Contains(internalTopics, f.ref.Name)
 	}
-	if !slices.ContainsFunc(topics, missing) || !s.backend.ClusterSettings().CreateOnFirstUse {
+	if !slices.ContainsFunc(topics, missing) || !s.backend.Topics.ClusterSettings().CreateOnFirstUse {
 		return
 	}
 	begun := map[*foundTopic]*creation{}
@@ -111,12 +111,12 @@ func (s *Server) beginCreating(name string, permit *pause.Permit) *creation {
 }
 
 func (s *Server) createOnFirstUse(name string, permit *pause.Permit) (refused bool) {
-	if s.backend.TopicByName(name) != nil { // by the attempt before
+	if s.backend.Topics.TopicByName(name) != nil { // by the attempt before
 		return false
 	}
 	ctx, cancel := context.WithTimeout(pause.With(s.ctx, permit), defaultAdminTimeout)
 	defer cancel()
-	err := s.backend.CreateOnFirstUse(ctx, name)
+	err := s.backend.Admin.CreateOnFirstUse(ctx, name)
 	switch code, _ := adminOutcome(err); {
 	case err == nil:
 		s.config.Logger.Info("created a topic on first use", "topic", name)

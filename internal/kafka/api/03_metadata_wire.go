@@ -92,20 +92,20 @@ func (s *Server) partitionList(key partitionListKey, flexible bool) partitionLis
 	l, topic := &s.partitionLists, key.topic
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if routes := s.backend.RoutesVersion(); routes != l.routes || l.lists == nil {
+	if routes := s.backend.Routes.RoutesVersion(); routes != l.routes || l.lists == nil {
 		l.routes, l.lists, l.bytes = routes, map[partitionListKey]partitionList{}, 0
 	}
 	list, known := l.lists[key]
 	if !known {
 		const usualPartitionBytes = 34
-		routes := &routeView{routes: s.backend, replicas: map[int32][]int32{}, onlyOwners: key.onlyOwners}
+		routes := &routeView{routes: s.backend.Routes, replicas: map[int32][]int32{}, onlyOwners: key.onlyOwners}
 		e := wire.Encoder{Buf: make([]byte, 0, usualPartitionBytes*(1+topic.Partitions())), Flexible: flexible}
 		e.Length(int(topic.Partitions()))
 		listed := make([]steer.PartitionRoute, topic.Partitions())
 		for index := range topic.Partitions() {
 			p := routes.partition(topic, index)
 			e.MetadataPartition(&p, key.version)
-			lane, placed := s.backend.CrewOf(format.Partition{Topic: topic.ID, Index: index})
+			lane, placed := s.backend.Routes.CrewOf(format.Partition{Topic: topic.ID, Index: index})
 			listed[index] = steer.PartitionRoute{Lane: lane, Placed: placed, Served: p.ErrorCode == 0, LeaderEpoch: p.LeaderEpoch, Replicas: p.Replicas}
 		}
 		list = partitionList{key, flexible, e.Buf, routes.brokers, listed}

@@ -101,7 +101,7 @@ func (c *committing) end() { c.unanswered.Add(-1) }
 
 // hurry does nothing at a deputy, whose own flushes nobody is waiting on.
 func (s *Server) hurry(group string) {
-	if owner, _ := s.backend.Home(group); s.config.Hurry != nil && owner.ID == s.backend.Self().ID {
+	if owner, _ := s.backend.Coordinators.Home(group); s.config.Hurry != nil && owner.ID == s.backend.Routes.Self().ID {
 		s.config.Hurry(time.Now().Add(serialCommitPeriod))
 	}
 }

@@ -109,7 +109,7 @@ func (s *Server) fetchCommits(ctx context.Context, groups []askedGroup, byID, st
 		requests[i] = s.commitsRequest(asked, byID, stable)
 		pending[i] = ifAllowed(caller, auth.Describe, asked.Group, callOf(ctx).groups().Fetch, requests[i])
 	}
-	refreshErr := s.backend.RefreshTopics(ctx)
+	refreshErr := s.backend.Topics.RefreshTopics(ctx)
 
 	commits, errs = make([][]group.Commit, len(groups)), make([]error, len(groups))
 	for i, asked := range groups {

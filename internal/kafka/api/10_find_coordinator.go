@@ -14,6 +14,14 @@ import (
 	"driftlog/internal/kafka/wire"
 )
 
+// Coordinators says where groups and transactional ids are served.
+type Coordinators interface {
+	// Coordinator is the owner of a group's lane or its deputy, or this node for as long as the lane has no owner.
+	Coordinator(ctx context.Context, group string) (named wire.Broker, ok bool)
+	// Home is that owner, or has the id -1. direct says that it is another node, and is the one that Coordinator names.
+	Home(group string) (owner wire.Broker, direct bool)
+}
+
 const (
 	groupCoordinator       = 0
 	transactionCoordinator = 1
@@ -48,7 +56,7 @@ func (s *Server) coordinatorOf(ctx context.Context, kind int8, key string) kmsg.
 	case kind == transactionCoordinator && !caller.Allows(auth.Describe, auth.TransactionalID(key)):
 		c.ErrorCode = codeTransactionDenied
 	default:
-		named, ok := s.backend.Coordinator(ctx, key)
+		named, ok := s.backend.Coordinators.Coordinator(ctx, key)
 		var told wire.Broker
 		if ok {
 			told, ok = connOf(ctx).route.Coordinator(named, key, kind == groupCoordinator, s.now())
@@ -65,7 +73,7 @@ func (s *Server) coordinatorOf(ctx context.Context, kind int8, key string) kmsg.
 
 // deputyNote tells whoever looks into a group that the node which is named is not its owner. Clients ignore a message that comes with no error.
 func (s *Server) deputyNote(named wire.Broker, group string) *string {
-	switch owner, _ := s.backend.Home(group); owner.ID {
+	switch owner, _ := s.backend.Coordinators.Home(group); owner.ID {
 	case named.ID:
 		return nil
 	case -1:

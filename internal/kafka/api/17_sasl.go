@@ -114,7 +114,7 @@ func (c *conn) stepLogin(message []byte) ([]byte, error) {
 		c.caller.Store(session)
 	}
 	if errors.Is(err, auth.ErrLoginFailed) {
-		if s.backend.InDoubt() { // the password may be a new one, and clients give up when they are told that it is wrong
+		if s.backend.Access.InDoubt() { // the password may be a new one, and clients give up when they are told that it is wrong
 			err = errInDoubt
 		}
 		// The name is left out, since people type passwords into it.

@@ -60,7 +60,7 @@ func (s *Server) checkIdentity(req *kmsg.ApiVersionsRequest) int16 {
 	switch {
 	case (req.ClusterID == nil) != (req.NodeID == -1):
 		return kerr.InvalidRequest.Code
-	case req.ClusterID != nil && *req.ClusterID != s.backend.ClusterID():
+	case req.ClusterID != nil && *req.ClusterID != s.backend.Routes.ClusterID():
 		return kerr.RebootstrapRequired.Code
 	}
 	return 0

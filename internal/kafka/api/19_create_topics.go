@@ -56,7 +56,7 @@ func (s *Server) createTopic(ctx context.Context, asked kmsg.CreateTopicsRequest
 		}
 		overrides[config.Name] = *config.Value
 	}
-	topic, err := s.backend.CreateTopic(ctx, asked.Topic, partitions, overrides, dryRun)
+	topic, err := s.backend.Admin.CreateTopic(ctx, asked.Topic, partitions, overrides, dryRun)
 	if err != nil {
 		return err
 	}

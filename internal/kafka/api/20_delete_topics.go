@@ -21,7 +21,7 @@ func (s *Server) deleteTopics(ctx context.Context, req *kmsg.DeleteTopicsRequest
 		topic, err := finder.newest(nameOrID(asked.Topic, asked.TopicID))
 		if err == nil {
 			outcome.Topic, outcome.TopicID = &topic.Name, topic.UUID
-			err = s.backend.DeleteTopic(ctx, topic.ID)
+			err = s.backend.Admin.DeleteTopic(ctx, topic.ID)
 		}
 		outcome.ErrorCode, outcome.ErrorMessage = adminOutcome(err)
 		return outcome

@@ -14,6 +14,12 @@ import (
 	"driftlog/internal/log/lane"
 )
 
+// A RecordDeleter moves the starts of partitions.
+type RecordDeleter interface {
+	// DeleteRecords returns once the partitions' new starts are in the store.
+	DeleteRecords(ctx context.Context, deletions []lane.Deletion)
+}
+
 func (s *Server) deleteRecords(ctx context.Context, req *kmsg.DeleteRecordsRequest) kmsg.Response {
 	resp := &kmsg.DeleteRecordsResponse{Topics: make([]kmsg.DeleteRecordsResponseTopic, len(req.Topics))}
 	finder := s.newTopicFinder(ctx, auth.Delete)
@@ -24,7 +30,7 @@ func (s *Server) deleteRecords(ctx context.Context, req *kmsg.DeleteRecordsReque
 		resp.Topics[i] = kmsg.DeleteRecordsResponseTopic{Topic: topic.Topic, Partitions: partitions}
 		for j, asked := range topic.Partitions {
 			partition, code := finder.partition(wire.TopicRef{Name: topic.Topic}, asked.Partition)
-			if known := s.backend.TopicByName(topic.Topic); code == 0 && known != nil && !known.Settings.Deletes {
+			if known := s.backend.Topics.TopicByName(topic.Topic); code == 0 && known != nil && !known.Settings.Deletes {
 				code = kerr.PolicyViolation.Code // it would take keys' last values
 			}
 			partitions[j] = kmsg.DeleteRecordsResponseTopicPartition{Partition: asked.Partition, LowWatermark: -1, ErrorCode: code}
@@ -34,7 +40,7 @@ func (s *Server) deleteRecords(ctx context.Context, req *kmsg.DeleteRecordsReque
 			}
 		}
 	}
-	s.backend.DeleteRecords(ctx, deletions)
+	s.backend.RecordDeleter.DeleteRecords(ctx, deletions)
 	for i, deletion := range deletions {
 		if answers[i].ErrorCode = compat.PartitionCode(deletion.Err); deletion.Err == nil {
 			answers[i].LowWatermark = deletion.Start

@@ -12,6 +12,12 @@ import (
 	"driftlog/internal/coordinator/transaction"
 )
 
+// ProducerIDs are the cluster's.
+type ProducerIDs interface {
+	// NewProducerID returns an id that was never given out before.
+	NewProducerID(ctx context.Context) (int64, error)
+}
+
 func (s *Server) initProducerID(ctx context.Context, req *kmsg.InitProducerIDRequest) kmsg.Response {
 	resp := &kmsg.InitProducerIDResponse{ProducerID: -1, ProducerEpoch: -1}
 	// Some clients send an empty id for none.
@@ -26,7 +32,7 @@ func (s *Server) initProducerID(ctx context.Context, req *kmsg.InitProducerIDReq
 		resp.ErrorCode = errClusterDenied.Code
 		return resp
 	}
-	id, err := s.backend.NewProducerID(ctx)
+	id, err := s.backend.ProducerIDs.NewProducerID(ctx)
 	if err != nil {
 		resp.ErrorCode = kerr.CoordinatorLoadInProgress.Code
 		return resp
@@ -46,7 +52,7 @@ func (s *Server) initTransactions(ctx context.Context, req *kmsg.InitProducerIDR
 		init.From = transaction.Epoch{ProducerID: req.ProducerID, Number: req.ProducerEpoch}
 	}
 	var err error
-	if init.Spare, err = s.backend.NewProducerID(ctx); err != nil {
+	if init.Spare, err = s.backend.ProducerIDs.NewProducerID(ctx); err != nil {
 		return epoch, kerr.CoordinatorLoadInProgress.Code
 	}
 	epoch, err = c.transactions().Init(init).Wait(ctx)

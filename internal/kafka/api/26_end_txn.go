@@ -29,7 +29,7 @@ func (s *Server) endTxn(c *call, req *kmsg.EndTxnRequest) {
 			ctx, cancel := c.conn.storeContext()
 			defer cancel()
 			var err error
-			if end.Spare, err = s.backend.NewProducerID(ctx); err != nil {
+			if end.Spare, err = s.backend.ProducerIDs.NewProducerID(ctx); err != nil {
 				return shard.Refused[transaction.Epoch](kerr.CoordinatorLoadInProgress)
 			}
 		}

@@ -17,7 +17,7 @@ func aboutACLs(op auth.Operation) handler {
 		if s.config.Guard == nil {
 			return auth.Refuse(req, auth.Refusal{Code: kerr.SecurityDisabled, Reason: "authentication is off on this node, so ACLs have no effect"})
 		}
-		return callerOf(ctx).Administer(ctx, s.backend, op, req)
+		return callerOf(ctx).Administer(ctx, s.backend.Access, op, req)
 	})
 }
 
@@ -26,5 +26,5 @@ func (s *Server) weighPolicy(c *call, req kmsg.Request) int {
 	if !c.caller().Allows(auth.Describe, auth.Cluster) {
 		return 0
 	}
-	return weightOf(s.backend.Policy().Extent(req))
+	return weightOf(s.backend.Access.Policy().Extent(req))
 }

@@ -98,8 +98,8 @@ func (s *Server) weighDescribedConfigs(_ *call, req *kmsg.DescribeConfigsRequest
 func (s *Server) weighSettings(key resourceKey) (bytes int) {
 	known, overrides := len(groupSettings), map[string]string(nil)
 	if key.kind == kmsg.ConfigResourceTypeBroker {
-		known, overrides = len(brokerSettings), s.backend.ClusterSettings().Overrides
-	} else if topic := s.backend.TopicByName(key.name); topic != nil && key.kind == kmsg.ConfigResourceTypeTopic {
+		known, overrides = len(brokerSettings), s.backend.Topics.ClusterSettings().Overrides
+	} else if topic := s.backend.Topics.TopicByName(key.name); topic != nil && key.kind == kmsg.ConfigResourceTypeTopic {
 		known, overrides = len(catalog.KnownSettings), topic.Overrides
 	}
 	for name, value := range overrides {
@@ -152,7 +152,7 @@ func describeTopic(overrides map[string]string) []describedSetting {
 
 // describeBroker takes an id. With none it gives only what has been set for the cluster, as Kafka does.
 func (s *Server) describeBroker(id string) ([]describedSetting, error) {
-	cluster := s.backend.ClusterSettings()
+	cluster := s.backend.Topics.ClusterSettings()
 	settings := describeSettings(cluster.Known(), cluster.Overrides, kmsg.ConfigSourceDynamicDefaultBrokerConfig)
 	if id == "" {
 		return slices.DeleteFunc(settings, func(s describedSetting) bool { return s.IsDefault }), nil
@@ -170,7 +170,7 @@ func (s *Server) describeBroker(id string) ([]describedSetting, error) {
 	if broker.Zone != "" {
 		flags["broker.rack"] = broker.Zone
 	}
-	if broker.ID == s.backend.Self().ID { // clients ask each about itself
+	if broker.ID == s.backend.Routes.Self().ID { // clients ask each about itself
 		flags["listeners"] = s.config.listener(s.config.Listen)
 	}
 	settings = append(settings, describeFixed(brokerSettings, flags)...)

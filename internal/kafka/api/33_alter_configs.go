@@ -52,13 +52,13 @@ func (s *Server) configure(finder *topicFinder, key resourceKey, dryRun bool, ed
 		if err := cmp.Or(finder.catchUp(), key.check(finder.caller, auth.AlterConfigs)); err != nil {
 			return err
 		}
-		return s.backend.ConfigureCluster(finder.ctx, edit, dryRun)
+		return s.backend.Admin.ConfigureCluster(finder.ctx, edit, dryRun)
 	}
 	topic, err := finder.newest(wire.TopicRef{Name: key.name})
 	if err != nil {
 		return err
 	}
-	return s.backend.ConfigureTopic(finder.ctx, topic.ID, edit, dryRun)
+	return s.backend.Admin.ConfigureTopic(finder.ctx, topic.ID, edit, dryRun)
 }
 
 // unlessNothingIsSet is for what can have no overrides. Tools still delete some, as kafka-reassign-partitions does its throttles.

@@ -19,7 +19,7 @@ const logDirName = "/store"
 
 func (s *Server) weighLogDirs(_ *call, req *kmsg.DescribeLogDirsRequest) (bytes int) {
 	if req.Topics == nil {
-		for _, topic := range s.backend.AllTopics() {
+		for _, topic := range s.backend.Topics.AllTopics() {
 			bytes += weightOf(int(topic.Partitions()), len(topic.Name))
 		}
 	}
@@ -36,7 +36,7 @@ func (s *Server) describeLogDirs(ctx context.Context, req *kmsg.DescribeLogDirsR
 	questions := lookups{finder: finder}
 	size := lane.Lookup{Question: lane.Size, LeaderEpoch: lane.AnyLeaderEpoch}
 	wanted := askedPartitions(req)
-	for _, topic := range s.backend.AllTopics() {
+	for _, topic := range s.backend.Topics.AllTopics() {
 		for index := range topic.Partitions() {
 			_, asked := slices.BinarySearch(wanted[topic.Name], index)
 			if (req.Topics != nil && !asked) || !s.owns(format.Partition{Topic: topic.ID, Index: index}) {
@@ -68,8 +68,8 @@ func askedPartitions(req *kmsg.DescribeLogDirsRequest) map[string][]int32 {
 }
 
 func (s *Server) owns(p format.Partition) bool {
-	owner, _, ok := s.backend.Leader(p)
-	return ok && owner.ID == s.backend.Self().ID
+	owner, _, ok := s.backend.Routes.Leader(p)
+	return ok && owner.ID == s.backend.Routes.Self().ID
 }
 
 func addSize(dir *kmsg.DescribeLogDirsResponseDir, topic string, index int32, bytes int64) {

@@ -20,7 +20,7 @@ func (s *Server) createPartitions(ctx context.Context, req *kmsg.CreatePartition
 		if repeated[asked.Topic] {
 			err = errRepeated
 		} else if err == nil {
-			err = s.backend.GrowTopic(ctx, topic.ID, asked.Count, req.ValidateOnly)
+			err = s.backend.Admin.GrowTopic(ctx, topic.ID, asked.Count, req.ValidateOnly)
 		}
 		outcome := kmsg.CreatePartitionsResponseTopic{Topic: asked.Topic}
 		outcome.ErrorCode, outcome.ErrorMessage = adminOutcome(err)

@@ -44,7 +44,7 @@ func (s *Server) elect(finder *topicFinder, topic string, index int32, kind int8
 	if code != 0 {
 		return topicError(code)
 	}
-	switch _, _, owned := s.backend.Leader(partition); {
+	switch _, _, owned := s.backend.Routes.Leader(partition); {
 	case owned:
 		return errElectionNotNeeded
 	case kind == preferredElection:

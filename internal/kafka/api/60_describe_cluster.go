@@ -22,7 +22,7 @@ func (s *Server) describeCluster(ctx context.Context, req *kmsg.DescribeClusterR
 		resp.ErrorCode, resp.ErrorMessage = kerr.MismatchedEndpointType.Code, new("Driftlog has no controllers")
 		return resp
 	}
-	resp.ClusterID, resp.ControllerID = s.backend.ClusterID(), s.backend.Self().ID
+	resp.ClusterID, resp.ControllerID = s.backend.Routes.ClusterID(), s.backend.Routes.Self().ID
 	resp.ClusterAuthorizedOperations = authorizedOperations(ctx, req.IncludeClusterAuthorizedOperations, auth.Cluster)
 	for _, broker := range s.newRouteView().brokers {
 		resp.Brokers = append(resp.Brokers,

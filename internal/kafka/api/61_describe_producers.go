@@ -15,6 +15,12 @@ import (
 	"driftlog/internal/log/lane"
 )
 
+// A ProducerDescriber knows who has appended to a partition.
+type ProducerDescriber interface {
+	// DescribeProducers has the partitions' owners list their producers.
+	DescribeProducers(ctx context.Context, rolls []lane.Roll)
+}
+
 const (
 	// Producers with no open transaction are listed up to maxListedProducers for a partition, and maxAllListedProducers for a request.
 	maxListedProducers, maxAllListedProducers = 1 << 10, 1 << 14
@@ -54,7 +60,7 @@ func (s *Server) describeProducers(ctx context.Context, req *kmsg.DescribeProduc
 		}
 		resp.Topics[i] = kmsg.DescribeProducersResponseTopic{Topic: topic.Topic, Partitions: partitions}
 	}
-	s.backend.DescribeProducers(ctx, questions)
+	s.backend.ProducerDescriber.DescribeProducers(ctx, questions)
 	now := time.Now()
 	for i, answered := range questions {
 		answers[i].ErrorCode = compat.PartitionCode(answered.Err)

@@ -66,7 +66,7 @@ func (s *Server) namesHiddenTopic(caller *auth.Session, description group.Consum
 
 func (s *Server) describeAssignment(assignment group.Assignment) (described kmsg.Assignment) {
 	for _, assigned := range assignment.ByTopic() {
-		if topic := s.backend.TopicByUUID(assigned.Topic); topic != nil {
+		if topic := s.backend.Topics.TopicByUUID(assigned.Topic); topic != nil {
 			described.TopicPartitions = append(described.TopicPartitions,
 				kmsg.AssignmentTopicPartition{TopicID: topic.UUID, Topic: topic.Name, Partitions: assigned.Indexes})
 		}

@@ -14,7 +14,7 @@ import (
 )
 
 func (s *Server) weighConfigResources(*call, *kmsg.ListConfigResourcesRequest) (bytes int) {
-	for _, topic := range s.backend.AllTopics() {
+	for _, topic := range s.backend.Topics.AllTopics() {
 		bytes += metadataTopicBytes + weightOf(0, len(topic.Name))
 	}
 	return bytes
@@ -39,7 +39,7 @@ func (s *Server) listConfigResources(ctx context.Context, req *kmsg.ListConfigRe
 	}
 	if wants(kmsg.ConfigResourceTypeTopic) {
 		s.refreshIfPossible(ctx)
-		for _, topic := range s.backend.AllTopics() {
+		for _, topic := range s.backend.Topics.AllTopics() {
 			list(kmsg.ConfigResourceTypeTopic, topic.Name)
 		}
 	}

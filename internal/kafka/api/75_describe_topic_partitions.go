@@ -18,10 +18,10 @@ const maxPagePartitions = 2000 // Kafka's default
 func (s *Server) weighPage(_ *call, req *kmsg.DescribeTopicPartitionsRequest) (bytes int) {
 	partitions := 0
 	if len(req.Topics) == 0 {
-		partitions, bytes = maxPagePartitions, len(s.backend.AllTopics())*metadataTopicBytes
+		partitions, bytes = maxPagePartitions, len(s.backend.Topics.AllTopics())*metadataTopicBytes
 	}
 	for _, asked := range req.Topics {
-		if topic := s.backend.TopicByName(asked.Topic); topic != nil {
+		if topic := s.backend.Topics.TopicByName(asked.Topic); topic != nil {
 			partitions += int(topic.Partitions())
 		}
 	}
@@ -30,7 +30,7 @@ func (s *Server) weighPage(_ *call, req *kmsg.DescribeTopicPartitionsRequest) (b
 
 func (s *Server) describeTopicPartitions(ctx context.Context, req *kmsg.DescribeTopicPartitionsRequest) kmsg.Response {
 	topics := s.topicsToDescribe(ctx, req)
-	s.backend.AwaitOwners(ctx)
+	s.backend.Routes.AwaitOwners(ctx)
 
 	resp := kmsg.NewPtrDescribeTopicPartitionsResponse()
 	cursor := cmp.Or(req.Cursor, &kmsg.DescribeTopicPartitionsRequestCursor{})

@@ -14,6 +14,20 @@ import (
 	"driftlog/internal/kafka/compat"
 )
 
+// Access is the users and ACLs, and whether this node's are recent enough to judge clients by.
+type Access interface {
+	auth.Keeper
+	// Policy is as of the catalog that this node knows.
+	Policy() *auth.Policy
+	// Behind reports whether this node has been paused, and must CatchUp before it serves a request. It takes no lock.
+	Behind() bool
+	// CatchUp returns nil once this node may judge clients by the catalog that it has. It gives up by itself.
+	CatchUp(ctx context.Context) error
+	// InDoubt reports whether this node has been without news of the catalog for too long to let anyone at events or groups.
+	// Ask it before asking for a client's rights, or the catalog could catch up in between. It takes no lock.
+	InDoubt() bool
+}
+
 var (
 	codeTopicDenied = kerr.TopicAuthorizationFailed.Code
 	codeGroupDenied = kerr.GroupAuthorizationFailed.Code

@@ -1,13 +1,33 @@
 package api
 
 import (
+	"context"
+	"time"
+
 	"github.com/twmb/franz-go/pkg/kerr"
 	"golang.org/x/sync/errgroup"
 
+	"driftlog/internal/catalog"
+	"driftlog/internal/format"
 	"driftlog/internal/kafka/compat"
 )
 
 // This file is what the APIs that change topics share.
+
+// Admin changes the catalog.
+type Admin interface {
+	// Bind is [catalog.Catalog.Bind].
+	Bind(ctx context.Context, arrivedAt time.Time) context.Context
+	// These validate their arguments, and with dryRun do only that. They return once the
+	// change is in the store, and in force on the lanes or the context is nearly over.
+	CreateTopic(ctx context.Context, name string, partitions int32, overrides map[string]string, dryRun bool) (*catalog.Topic, error)
+	CreateOnFirstUse(ctx context.Context, name string) error
+	GrowTopic(ctx context.Context, id format.TopicID, partitions int32, dryRun bool) error
+	// ConfigureTopic calls edit on a copy of the newest overrides, again if it loses a race.
+	ConfigureTopic(ctx context.Context, id format.TopicID, edit func(overrides map[string]string), dryRun bool) error
+	ConfigureCluster(ctx context.Context, edit func(overrides map[string]string), dryRun bool) error
+	DeleteTopic(ctx context.Context, id format.TopicID) error
+}
 
 var (
 	errRepeated    = compat.Refuse(kerr.InvalidRequest.Code, "the request names this more than once")

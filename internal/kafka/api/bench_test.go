@@ -66,7 +66,7 @@ func BenchmarkServer(b *testing.B) {
 
 func measure(b *testing.B, index int, listener net.Listener) {
 	backend := newFlushingBackend(b)
-	s := NewServer(backend, Config{Logger: slog.New(slog.DiscardHandler)})
+	s := NewServer(backendOf(backend), Config{Logger: slog.New(slog.DiscardHandler)})
 	go s.Serve(listener)
 	defer s.Shutdown(b.Context())
 	empty := liveBytes()
@@ -208,7 +208,7 @@ func BenchmarkAllocations(b *testing.B) {
 	for _, l := range loads() {
 		b.Run(l.name, func(b *testing.B) {
 			listener := listenTCP(b)
-			s := NewServer(promptBackend{newFlushingBackend(b)}, Config{})
+			s := NewServer(backendOf(promptBackend{newFlushingBackend(b)}), Config{})
 			go s.Serve(listener)
 			defer s.Shutdown(b.Context())
 			conn, err := net.Dial("tcp", listener.Addr().String())

@@ -62,7 +62,7 @@ func worthPooling[T any](array []T) bool { return cap(array) <= 2*len(array)+8 }
 func (c *call) Start() error {
 	s := c.conn.server
 	if p := c.decoded; p != nil {
-		c.decoded, c.doubted = nil, s.backend.InDoubt()
+		c.decoded, c.doubted = nil, s.backend.Access.InDoubt()
 		c.count()
 		p.submitAtOnce(c)
 		return nil
@@ -71,7 +71,7 @@ func (c *call) Start() error {
 		c.hangUp(reasonBehind)
 		return nil
 	}
-	c.doubted = s.backend.InDoubt()
+	c.doubted = s.backend.Access.InDoubt()
 	if c.conn.login.bare {
 		c.stepBareLogin()
 		return nil

@@ -4,7 +4,7 @@ import "testing"
 
 func TestLargeAnswersFromOwnersLeaveMemoryForSmallOnes(t *testing.T) {
 	const memoryBytes = 16 << 20
-	s := NewServer(newFakeBackend(), Config{MemoryBytes: memoryBytes})
+	s := NewServer(backendOf(newFakeBackend()), Config{MemoryBytes: memoryBytes})
 	defer s.Shutdown(t.Context())
 	fill := func(bytes int) (releases []func()) {
 		for release := s.Charge(bytes); release != nil; release = s.Charge(bytes) {

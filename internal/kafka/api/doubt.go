@@ -1,4 +1,4 @@
-// What a node does with its requests while it cannot know that its users and ACLs are recent: see [Topics.InDoubt].
+// What a node does with its requests while it cannot know that its users and ACLs are recent: see [Access.InDoubt].
 
 package api
 
@@ -32,7 +32,7 @@ func (c *call) passDoubt() bool {
 // rightsLapsed is for the call's permit, since a request is judged when it starts and may then wait.
 // A change to the catalog needs no clock for that: its permit is checked against the catalog that it extends.
 func (c *call) rightsLapsed() func() bool {
-	backend, caller, timed := c.conn.server.backend, c.caller(), c.api.effect != changes
-	judgedBy := backend.Policy()
-	return func() bool { return timed && backend.InDoubt() || caller.HasLostRights(judgedBy) }
+	access, caller, timed := c.conn.server.backend.Access, c.caller(), c.api.effect != changes
+	judgedBy := access.Policy()
+	return func() bool { return timed && access.InDoubt() || caller.HasLostRights(judgedBy) }
 }

@@ -545,3 +545,13 @@ func (b *fakeBackend) WideNodes(client compat.Client) []int32 {
 	}
 	return []int32{b.Self().ID}
 }
+
+// backendOf has one fake play every part.
+func backendOf(fake any) Backend {
+	return Backend{
+		Appender: fake.(Appender), Reader: fake.(Reader), ReadMeter: fake.(ReadMeter),
+		RecordDeleter: fake.(RecordDeleter), ProducerIDs: fake.(ProducerIDs), ProducerDescriber: fake.(ProducerDescriber),
+		Topics: fake.(Topics), Admin: fake.(Admin), Access: fake.(Access),
+		Routes: fake.(Routes), Coordinators: fake.(Coordinators), Cluster: fake.(steer.Cluster),
+	}
+}

@@ -56,7 +56,7 @@ func startServer(t testing.TB, config Config, listener net.Listener, connect fun
 	groups := newFakeGroups(fake)
 	config.Groups = groups.Coordinator
 	config.Transactions = groups.transactions
-	s := &testServer{Server: NewServer(fake, config), t: t, fake: fake, groups: groups, address: listener.Addr().String(), connect: connect}
+	s := &testServer{Server: NewServer(backendOf(fake), config), t: t, fake: fake, groups: groups, address: listener.Addr().String(), connect: connect}
 	served := make(chan error)
 	go func() { served <- s.Serve(listener) }()
 	t.Cleanup(func() {

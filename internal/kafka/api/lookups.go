@@ -32,7 +32,7 @@ func (l *lookups) answerAll(ctx context.Context) {
 	if len(l.asked) == 0 {
 		return
 	}
-	l.finder.server.backend.Lookup(ctx, l.asked)
+	l.finder.server.backend.Reader.Lookup(ctx, l.asked)
 	for i, lookup := range l.asked {
 		if lookup.Err != nil {
 			l.answers[i](noAnswer, compat.PartitionCode(lookup.Err))

@@ -26,7 +26,7 @@ func (a *api) isBarrier() bool { return a.effect != reads && !slices.Contains(ov
 // bind returns the context in which a request's changes to the catalog are held to what it has seen.
 func (c *call) bind() context.Context {
 	if s := c.conn.server; c.api.isBarrier() {
-		return s.backend.Bind(c.conn.ctx, time.Now().Add(c.WaitingSince()-s.now()))
+		return s.backend.Admin.Bind(c.conn.ctx, time.Now().Add(c.WaitingSince()-s.now()))
 	}
 	return c.conn.ctx
 }

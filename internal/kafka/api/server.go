@@ -27,6 +27,31 @@ import (
 	"driftlog/internal/timing"
 )
 
+// A Backend is the rest of the node, as the protocol sees it. Each part is declared beside the handler that uses it, and all are needed.
+//
+// Methods that take a context may wait for the store. An error that is not one of lane's or catalog's means that the store did
+// not answer in time, or that an object is damaged; the client may retry. Those that change
+// anything check the context's [pause.Permit] once they have settled what to change.
+type Backend struct {
+	// The log.
+	Appender          Appender
+	Reader            Reader
+	ReadMeter         ReadMeter
+	RecordDeleter     RecordDeleter
+	ProducerIDs       ProducerIDs
+	ProducerDescriber ProducerDescriber
+
+	// The catalog.
+	Topics Topics
+	Admin  Admin
+	Access Access
+
+	// The nodes.
+	Routes       Routes
+	Coordinators Coordinators
+	Cluster      steer.Cluster
+}
+
 // Config tunes a Server. Its zero value works.
 type Config struct {
 	// These eight are as in [transport.Config]. Fetch sessions count as memory.
@@ -117,9 +142,9 @@ func NewServer(backend Backend, config Config) *Server {
 	})
 	s.ctx, s.largeCharges = s.transport.Context(), semaphore.NewWeighted(int64(s.largeChargesBytes()))
 	s.clients = compat.NewRegistry(s.transport.TimeOf(0), config.OldestGreeters, newWorkaroundLog(config.Logger, config.Metrics))
-	s.nodes = steer.NewTracker(backend)
+	s.nodes = steer.NewTracker(backend.Cluster)
 	s.steering = &steer.Direct{
-		Cluster: backend, Tracker: s.nodes, Clients: s.clients, Wide: config.Wide,
+		Cluster: backend.Cluster, Tracker: s.nodes, Clients: s.clients, Wide: config.Wide,
 		HealthyBootstrap: config.HealthyBootstrap, BootstrapHost: config.BootstrapHost, BootstrapPort: config.BootstrapPort,
 		WokeAt: config.Pauses.WokeAt, Crowded: func() bool { return s.Crowding() > 0 }, Jitter: rand.N[time.Duration],
 	}

@@ -13,12 +13,25 @@ import (
 	"driftlog/internal/kafka/wire"
 )
 
+// Topics is the catalog. What a node knows of it may be behind, so a handler calls
+// RefreshTopics before it tells a client that a topic or partition does not exist.
+type Topics interface {
+	// TopicByName and TopicByUUID return nil if this node knows no such topic. They take no lock.
+	TopicByName(name string) *catalog.Topic
+	TopicByUUID(uuid [16]byte) *catalog.Topic
+	// AllTopics is in the order of their names. It is shared, and nobody may change it.
+	AllTopics() []*catalog.Topic
+	// RefreshTopics returns once this node knows all that was in the catalog when it was called.
+	RefreshTopics(ctx context.Context) error
+	ClusterSettings() catalog.ClusterSettings
+}
+
 // cachedTopic does not wait, and so its nil proves nothing.
 func (s *Server) cachedTopic(ref wire.TopicRef) *catalog.Topic {
 	if ref.ByID {
-		return s.backend.TopicByUUID(ref.ID)
+		return s.backend.Topics.TopicByUUID(ref.ID)
 	}
-	return s.backend.TopicByName(ref.Name)
+	return s.backend.Topics.TopicByName(ref.Name)
 }
 
 func hasPartition(topic *catalog.Topic, index int32) bool {
@@ -68,7 +81,7 @@ func denies(caller *auth.Session, op auth.Operation, ref wire.TopicRef, topic *c
 
 func (f *topicFinder) refresh() error {
 	if !f.refreshed {
-		f.refreshed, f.refreshErr, f.last = true, f.server.backend.RefreshTopics(f.ctx), nil
+		f.refreshed, f.refreshErr, f.last = true, f.server.backend.Topics.RefreshTopics(f.ctx), nil
 	}
 	return f.refreshErr
 }

@@ -80,5 +80,5 @@ func (c *call) oldAppend() bool {
 
 // caughtUp waits, if the node has been paused, until it has the users and ACLs of after the pause.
 func (c *conn) caughtUp() bool {
-	return !c.server.backend.Behind() || c.server.backend.CatchUp(c.ctx) == nil
+	return !c.server.backend.Access.Behind() || c.server.backend.Access.CatchUp(c.ctx) == nil
 }
