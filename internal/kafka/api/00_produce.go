@@ -9,6 +9,7 @@ package api
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -57,10 +58,6 @@ var (
 	errNotIdempotent = compat.Refuse(kerr.InvalidRecord.Code, "this topic has require.idempotence=true: turn idempotence on in the producer")
 	errOutstayed     = errors.New("the request's batches take too long to decompress: send this one again")
 )
-
-func produceCost(frameBytes int) int {
-	return transport.CallBytes + transport.FrameCost(frameBytes) + foreseenEntries*produceEntryBytes
-}
 
 // A produce is a Produce request. It lives until the lanes have returned all its batches, which
 // may be long after its call was answered with a timeout.
@@ -137,65 +134,6 @@ func (s *Server) startProduce(c *call, body []byte) error {
 	}
 	p.submit(c, &finder)
 	return nil
-}
-
-func (p *produce) decode(c *call, body []byte) error {
-	err := p.Decode(body, c.version, max(maxProduceEntries, int(p.room)),
-		func(partitions int) { p.partitions = slices.Grow(p.partitions, partitions) },
-		func(index int32, records []byte) {
-			p.partitions = append(p.partitions, producePartition{produce: p, Attempt: compat.Attempt{Index: index, Records: records}})
-		})
-	p.transactionalID = string(p.TransactionalID[:min(len(p.TransactionalID), part.MaxIDBytes+1)]) // which is enough to refuse it
-	if p.Surplus != nil {
-		return p.checkSurplus()
-	}
-	return err
-}
-
-// Patience is for the beginning of a Produce request.
-func (c *conn) Patience(beginning []byte) time.Duration {
-	r, _, _ := c.termsOf(beginning)
-	return patienceOf(r.Acks, r.TimeoutMillis)
-}
-
-// Fragile reports whether closing the connection could lose or reorder the batches of a request that begins so.
-func (c *conn) Fragile(beginning []byte) bool {
-	r, d, version := c.termsOf(beginning)
-	return r.Acks == 0 || c.client.Fragile(d.Flexible, d.FirstBatchHeader(version))
-}
-
-// termsOf decodes as far as the topics.
-func (c *conn) termsOf(beginning []byte) (r wire.ProduceRequest, _ wire.Decoder, version int16) {
-	d := wire.Decoder{Rest: beginning}
-	api, version := c.server.apis[d.Int16()], d.Int16() // which Plan has checked
-	d.Int32()
-	d.NullableText()
-	d.Flexible = version >= api.firstFlexible
-	d.SkipTags()
-	r.DecodeOpening(&d, version)
-	return r, d, version
-}
-
-// patienceOf takes the timeout that a request states. A client that wants no ack would not know to send again.
-func patienceOf(acks int16, timeoutMillis int32) time.Duration {
-	if acks == 0 || timeoutMillis <= 0 {
-		return transport.Endless
-	}
-	return max(leastPatience, time.Duration(timeoutMillis)*time.Millisecond)
-}
-
-func (p *produce) entries() int { return len(p.Topics) + len(p.partitions) }
-
-// eachTopic yields the request's topics, each with its partitions.
-func (p *produce) eachTopic(yield func(*wire.TopicRef, []producePartition) bool) {
-	rest := p.partitions
-	for i := range p.Topics {
-		topic := &p.Topics[i]
-		if !yield(&topic.Ref, rest[:topic.Partitions]) {
-			return
-		}
-		rest = rest[topic.Partitions:]
-	}
 }
 
 // These four make a produce its client's [compat.Batches].
@@ -381,17 +319,6 @@ func (p *produce) refuseAll(err error) {
 	p.appends = p.appends[:0]
 }
 
-// mayInflate is asked before each compressed batch. The first may, so a client that sends the rest again gets on.
-// A client that wants no acks may hang up as soon as it has sent them.
-func (p *produce) mayInflate() bool {
-	now := p.conn.server.now()
-	if p.inflatingSince == 0 {
-		p.inflatingSince = now
-	}
-	spent := now - p.inflatingSince
-	return spent < leastPatience || spent < maxInflating && (p.Acks == 0 || !p.conn.Gone())
-}
-
 // Done is how a lane says that the partition's append has its outcome.
 func (partition *producePartition) Done() {
 	partition.Decided.Store(true)
@@ -453,110 +380,6 @@ func (p *produce) finish() {
 	p.recycle()
 }
 
-// EncodeReply answers with the outcomes so far.
-func (p *produce) EncodeReply(on transport.Occasion) (sendAt instant, last bool) {
-	s := p.conn.server
-	p.client.NoteDeletedTopics(func(ref wire.TopicRef) bool { return s.cachedTopic(ref) != nil })
-	verdict := p.client.Settle(on.Now, s.takesAppends, s.countRefusal)
-	if verdict.CloseAfter > 0 {
-		p.conn.PartAfter(verdict.CloseAfter)
-	}
-	if verdict.CloseGap > 0 {
-		p.conn.EndApart(verdict.CloseGap)
-	}
-	throttle := max(s.transport.ThrottleTime(patienceOf(p.Acks, p.TimeoutMillis)), verdict.Throttle, p.route.End())
-	if sendAt = on.Now; !verdict.Failed {
-		// A client that is asked to wait gains nothing from spaced acks, and each would be a write of its own.
-		if p.Acks != 0 && throttle == 0 {
-			sendAt = p.pace(on)
-		}
-		s.metrics.ackSeconds.Observe((sendAt - p.call.Arrived()).Seconds())
-	}
-	if p.Acks != 0 {
-		p.encodeOutcomes(!on.Overdue, throttle)
-	}
-	// A closed connection is all that can tell a producer that wants no acks to look for the owner again.
-	return sendAt, verdict.Last || verdict.Failed && p.Acks == 0
-}
-
-func (s *Server) takesAppends(p format.Partition) bool {
-	return s.backend.Routes.Forwards() || s.owns(p)
-}
-
-func (s *Server) countRefusal(code int16) {
-	s.metrics.refusedBatches.WithLabelValues(kerr.TypedErrorForCode(code).Message).Inc()
-}
-
-// pace returns when to send an ack. It also helps a producer that is held back by its limit on requests in flight.
-func (p *produce) pace(on transport.Occasion) instant {
-	sendAt, use := p.client.Pace(p.appends, on.Places, on.Now)
-	if use.Acks == 0 {
-		return sendAt
-	}
-	logger := p.conn.server.config.Logger
-	wide, asked := p.conn.route.Widen(p.client.Request, use, on.Now)
-	if asked {
-		logger.Info("giving a busy producer more connections", "client_id", shorten(p.client.ClientID), "address", p.conn.Host())
-	}
-	if advice, largest := p.client.Advice(use, wide); advice != "" {
-		logger.Warn("a producer is held back by its five requests in flight: "+advice,
-			"client_id", shorten(p.client.ClientID), "address", p.conn.Host(), "largest_batch_bytes", largest)
-	}
-	return sendAt
-}
-
-// encodeOutcomes reads what is found out after the outcomes only if that work is finished.
-func (p *produce) encodeOutcomes(finished bool, throttle time.Duration) {
-	e := p.call.beginReply()
-	rest, topics := p.mentionedSurplus(), len(p.Topics)
-	e.Length(topics + rest.Topics)
-	for ref, partitions := range p.eachTopic {
-		e.Topic(*ref)
-		if topics--; topics > 0 {
-			e.Length(mentioned(partitions))
-		} else {
-			e.Length(mentioned(partitions) + rest.Partitions)
-		}
-		for i := range partitions {
-			if partitions[i].Mentioned() {
-				p.encodeOutcome(&e, &partitions[i], finished)
-			}
-		}
-		if topics == 0 {
-			rest.Encode(&e, p.client.Version, compat.CodeInDoubt) // which makes no client give a batch up, or look for another node
-		}
-		e.NoTags()
-	}
-	if p.client.Version >= 1 {
-		e.Int32(int32(throttle.Milliseconds())) // which clients wait out before their next request (KIP-219)
-	}
-	if finished {
-		e.NodeEndpoints(p.route.Endpoints, p.client.SeesRacks())
-	} else {
-		e.NoTags()
-	}
-	p.call.EndReply(e.Buf, nil)
-}
-
-func mentioned(partitions []producePartition) (count int) {
-	for i := range partitions {
-		if partitions[i].Mentioned() {
-			count++
-		}
-	}
-	return count
-}
-
-func (p *produce) encodeOutcome(e *wire.Encoder, partition *producePartition, finished bool) {
-	code, offset, start, err := p.client.Answer(&partition.Attempt)
-	e.ProducePartition(p.client.Version, partition.Index, code, offset, partition.appendTime(err, finished), start, messageOf(err))
-	if finished {
-		e.CurrentLeader(0, partition.Leader)
-	} else {
-		e.NoTags()
-	}
-}
-
 func (p *produce) recycle() {
 	if !worthPooling(p.Topics) || !worthPooling(p.partitions) {
 		return
@@ -565,4 +388,32 @@ func (p *produce) recycle() {
 	clear(p.appends)
 	*p = produce{ProduceRequest: p.Emptied(), partitions: p.partitions[:0], appends: p.appends[:0]}
 	producePool.Put(p)
+}
+
+var (
+	errHalfTransactional = compat.Refuse(kerr.InvalidRecord.Code, "a batch must be transactional if its request has a transactional id, and only then")
+	errLongID            = compat.Refuse(kerr.InvalidRecord.Code, fmt.Sprintf("a transactional id may have %d bytes", part.MaxIDBytes))
+	errUnackedPart       = compat.Refuse(kerr.InvalidRequiredAcks.Code, "a transaction needs acks")
+	errPartDenied        = compat.Refuse(kerr.TransactionalIDAuthorizationFailed.Code, "no ACL allows writing with this transactional id")
+)
+
+// forbidden is why none of a transactional request's batches may be stored, if none may.
+func (p *produce) forbidden() error {
+	switch id := p.transactionalID; {
+	case id == "":
+	case len(id) > part.MaxIDBytes:
+		return errLongID
+	case !p.call.caller().Allows(auth.Write, auth.TransactionalID(id)):
+		return errPartDenied
+	case p.Acks == 0:
+		return errUnackedPart
+	}
+	return nil
+}
+
+func (p *produce) joinTransaction(a *lane.Append) {
+	a.TransactionalID, a.RaisesEpochs = p.transactionalID, p.call.version >= wire.ProduceRaisesEpochsVersion
+	if a.Sender.Connected = p.conn.transactingSince; p.client.ClosesAfterAbort() {
+		p.conn.server.transactors.join(p.conn, a.Batch.ProducerID())
+	}
 }

@@ -10,17 +10,6 @@ import (
 	"driftlog/internal/kafka/wire"
 )
 
-func (f *fetch) expect(partitions int) { f.wanted = slices.Grow(f.wanted, partitions) }
-
-func (f *fetch) want(p wire.TopicPartition, at wire.FetchPosition) {
-	f.wanted = append(f.wanted, fetchPartition{TopicPartition: p, FetchPosition: at})
-}
-
-func (f *fetch) footprint() int {
-	const keyBytes = 48
-	return len(f.wanted)*fetchPartitionBytes + len(f.Forgotten)*keyBytes + f.NameBytes
-}
-
 // A fetchEncoder writes a reply whose batches stay where they are, in the lanes' memory.
 type fetchEncoder struct {
 	wire.Encoder
