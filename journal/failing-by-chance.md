@@ -27,7 +27,7 @@ dealt those two in that order seven times, among many frozen nodes, and the grou
 ## Nudges
 
 The usual consumer has fetches open to living nodes. So 1.5 s after a node falls silent, each of the others answers one partition of one
-fetch on each connection with NOT_LEADER_OR_FOLLOWER (`internal/kafka/api/nudge.go`). The client asks for Metadata and finds the new owners.
+fetch on each connection with NOT_LEADER_OR_FOLLOWER (`internal/kafka/steer/nudge.go`). The client asks for Metadata and finds the new owners.
 From 2.10, librdkafka also drops a node that Metadata leaves out, and looks for a new coordinator if that was the one.
 
 A throw-away test ran three nodes on the 30-150 ms store and one stock consumer of 12 partitions, and froze its coordinator for good.

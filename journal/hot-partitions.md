@@ -15,7 +15,7 @@ for each round trip, transfer and poll, and that poll also handles every other p
 | Read further ahead, or wait less between fetches. | Nothing to gain. Packs are read 64 MiB ahead, and a fetch that is behind is answered at once: at a round trip of 20 ms, a fetch took 22. |
 | Tell users to raise `max.partition.fetch.bytes`. | It works, and they find out when a group has fallen behind for good. |
 | A larger limit for every partition. | Two partitions with backlogs would fill each reply, and a live one would wait its turn. librdkafka changes their order by one partition a fetch. Not built. |
-| **The partitions that are behind share 7 MiB more** | Chosen (`internal/kafka/api/01_fetch_backlog.go`). A reply is at most that much larger than the client had allowed for, and never over `fetch.max.bytes`. |
+| **The partitions that are behind share 7 MiB more** | Chosen (`internal/kafka/compat/fetch_backlog.go`). A reply is at most that much larger than the client had allowed for, and never over `fetch.max.bytes`. |
 
 Kafka passes the limit only for a first batch, but that is enough to keep clients from enforcing it. We searched the sources of the three that get more:
 

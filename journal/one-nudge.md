@@ -9,7 +9,7 @@ With a failure every 2 s most went untold, and after a single freeze a few of si
 
 ## The rule
 
-Each connection is asked whether its client's map leads only to living nodes, and here (`internal/kafka/api/nudge.go`). Producers and readers differ only in what they answer to a few questions.
+Each connection is asked whether its client's map leads only to living nodes, and here (`internal/kafka/steer/nudge.go`). Producers and readers differ only in what they answer to a few questions.
 
 A node cannot see a client's map, and a client may keep an old one. But maps are a function of the crews. So a node keeps the crews of the last two minutes, and a client is told of an absent
 node if any of those would have sent it there. An alias is a node of the client's own map, so the client is told again if the alias fails.

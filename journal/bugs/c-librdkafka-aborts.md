@@ -34,7 +34,7 @@ Without the abort, the same race makes the client report batch 1 as delivered wi
 ## A refusal
 
 A node cannot know that batch 1's ack never arrived. So it refuses each batch that does not follow its partition's last one on the same connection, and takes it when it or an earlier one comes again.
-The client has put them in order by then ([00_produce_runs.go](../../internal/kafka/api/00_produce_runs.go)). A batch with sequence 0 is never refused.
+The client has put them in order by then ([produce_runs.go](../../internal/kafka/compat/produce_runs.go)). A batch with sequence 0 is never refused.
 
 | choice | why |
 |---|---|
@@ -95,7 +95,7 @@ Nor do refusals help with a `socket.max.fails` other than 1. The client then giv
 ## An ack that covers one batch
 
 librdkafka infers only from a reply with no error. It has a second way to succeed: after DUPLICATE_SEQUENCE_NUMBER it reports the batch as stored, with the reply's offset and timestamp, and touches no other batch.
-So that is how nodes acknowledge every idempotent batch of its ([00_produce_answers.go](../../internal/kafka/api/00_produce_answers.go)). `rd_kafka_dr_implicit_ack` then never runs, which ends both the offset -1 and the abort.
+So that is how nodes acknowledge every idempotent batch of its ([produce_answers.go](../../internal/kafka/compat/produce_answers.go)). `rd_kafka_dr_implicit_ack` then never runs, which ends both the offset -1 and the abort.
 An overtaken batch is sent again like any other, and gets its own offset. This needs no memory, so the bound of 4,096 partitions on a connection's runs does not matter to it.
 
 | choice | why |

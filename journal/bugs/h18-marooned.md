@@ -5,7 +5,7 @@
 **Cause.** That node's Metadata listed only itself. A client keeps only the brokers of its last reply, so it had nobody else to ask. And Java and librdkafka ask on a connection that they have before they open another.
 
 **Fix.** While the store is silent and half of the brokers that a node knew are missing, it forgets none of them. Once it has given up its work and is [in doubt](../../docs/security.md#a-node-in-doubt), Metadata lists them all, and the connection ends behind the reply
-([marooned.go](../../internal/kafka/api/marooned.go)). An outage that all nodes share changes nothing, since they still hear each other. Nor does the death of all others, since the store still answers.
+([marooned.go](../../internal/kafka/steer/marooned.go)). An outage that all nodes share changes nothing, since they still hear each other. Nor does the death of all others, since the store still answers.
 
 [An independent review](../reviews/stranded-clients.md) added the wait for doubt. A node with no neighbour gives up its work after half a second of silence, even if only its puts fail.
 So the last node alive sent its readers to dead and frozen nodes while it could serve them.

@@ -4,7 +4,7 @@
 
 **Cause.** They forget their seeds once they have Metadata. They do the same with Kafka, whose brokers keep their names.
 
-**Fix.** Only the operator knows an address that outlives the nodes, so there is a flag for it, `--bootstrap`. Metadata lists it as a broker that leads nothing, and only to those clients ([bootstrap.go](../../internal/kafka/api/bootstrap.go)).
+**Fix.** Only the operator knows an address that outlives the nodes, so there is a flag for it, `--bootstrap`. Metadata lists it as a broker that leads nothing, and only to those clients ([bootstrap.go](../../internal/kafka/steer/bootstrap.go)).
 An independent review tried listing it to all: KafkaJS counted 17 groups for 12, and librdkafka's listing of groups hung.
 
 **Test.** `TestOnlyClientsThatForgetTheirSeedsAreToldOfTheBootstrapAddress`. The trials with real clients were run once more. Where the old addresses refused, those three resumed within 4 s.

@@ -9,7 +9,7 @@ earlier ones too, unless it has itself read REQUEST_TIMED_OUT for that batch. It
 We refuse that as out of order, and the client begins a new epoch on *all* its partitions, where it sends stored batches again as new.
 
 **Fix.** No node knows of a batch's earlier attempts. So these releases get NOT_LEADER_OR_FOLLOWER for an idempotent batch only once the same connection has told them REQUEST_TIMED_OUT of it, with no error just ahead
-([00_produce_answers.go](../../internal/kafka/api/00_produce_answers.go)). They remember that doubt, and never give the batch up. REQUEST_TIMED_OUT alone would not do, since 1.21.7 then stays with its node and asks for no Metadata.
+([produce_answers.go](../../internal/kafka/compat/produce_answers.go)). They remember that doubt, and never give the batch up. REQUEST_TIMED_OUT alone would not do, since 1.21.7 then stays with its node and asks for no Metadata.
 
 **Tests.** `TestFranzGoIsRefusedOnlyABatchThatItKnowsToBeInDoubt`. `TestEveryAnswerToAnAppendClaimsOnlyWhatIsKnown` is the table of every outcome, and of what each client concludes from it.
 
@@ -20,7 +20,7 @@ Eight more releases from 1.0.0 on have the same code, though none before 1.18.1 
 These releases now keep a batch past its deadline too. They get no hints, so they may wait up to 5 s for Metadata after a move, and wait out their own timeouts at a frozen node.
 
 **Later connections.** The same review found that 1.18.1 and 1.20.7 send ApiVersions only on their first connection to a broker, so the connection that carried a retry often had no workaround at all. A node now remembers these
-clients by host and `client.id` ([00_produce_greeters.go](../../internal/kafka/api/00_produce_greeters.go)): `TestFranzGoIsProtectedOnAConnectionWhereItDoesNotNameItself`.
+clients by host and `client.id` ([greeters.go](../../internal/kafka/compat/greeters.go)): `TestFranzGoIsProtectedOnAConnectionWhereItDoesNotNameItself`.
 
 ## Where its name does not tell it
 

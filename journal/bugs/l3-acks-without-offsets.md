@@ -8,7 +8,7 @@
 And librdkafka infers an ack whatever the error was: if a batch fails and the next one is acknowledged, it reports both as stored. The first has no offset, and under another writer's sequences is not stored at all.
 
 **Fix.** Doubt now outranks every reason. The client sends the batch again, and gets the certain answer. On librdkafka's connections an ack never follows an error in one run of sequences: it becomes REQUEST_TIMED_OUT, and the retries
-get their offsets. Outcomes come in any order, so a reply waits for the one before it in its run ([00_produce_answers.go](../../internal/kafka/api/00_produce_answers.go)). Java's offset -1 is in [L2](l2-used-sequences.md).
+get their offsets. Outcomes come in any order, so a reply waits for the one before it in its run ([produce_answers.go](../../internal/kafka/compat/produce_answers.go)). Java's offset -1 is in [L2](l2-used-sequences.md).
 The two batches can also go over different connections: see [the race between librdkafka's threads](c-librdkafka-aborts.md).
 
 **Tests.** `TestEveryAnswerToAnAppendClaimsOnlyWhatIsKnown`, `TestLibrdkafkaGetsNoAckBehindAnError`.

@@ -11,7 +11,7 @@ Three things of ours brought that about.
 
 Against the real handlers in virtual time, a member with such an alias gave up in 5 tries of 20, and its log had the two refusals at the two ids. The run's history has no refused dials, so that it was this case is still inferred.
 
-**The fix** is in [farewell.go](../../internal/kafka/api/farewell.go) and [01_fetch_nudge.go](../../internal/kafka/api/01_fetch_nudge.go).
+**The fix** is in [drain.go](../../internal/kafka/steer/drain.go) and [fetch.go](../../internal/kafka/steer/fetch.go).
 
 - A reader's nudge for a node that has gone waits only until every lane has another owner. It comes after 0.5 s as a rule.
 - A node that has a classic franz-go member's connection takes connections until 0.4 s after that nudge. By then the member has dropped its address under every id, and dials it no more.

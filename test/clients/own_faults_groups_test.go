@@ -122,7 +122,7 @@ func TestSaramaAsksAboutOnePartitionAtATime(t *testing.T) {
 	}
 }
 
-// Allowed for by hiding a commit's leader epoch from librdkafka's consumers: see internal/kafka/api/positions.go. One that starts
+// Allowed for by hiding a commit's leader epoch from librdkafka's consumers: see internal/kafka/compat/positions.go. One that starts
 // from such a commit can deadlock, and a broker cannot tell that from a program that only wants to see the commit.
 func TestLibrdkafkaAsksForCommitsAlikeToLookAndToStart(t *testing.T) {
 	t.Parallel()

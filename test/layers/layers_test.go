@@ -32,6 +32,7 @@ var layers = []string{
 	"console",
 	"node",
 	"kafka/api",
+	"kafka/steer",
 	"kafka/compat",
 	"kafka/wire",
 	"kafka/transport",
@@ -85,6 +86,9 @@ var layers = []string{
 
 // strangers lists imports that point down and would still blur the design.
 var strangers = map[string][]string{
+	"kafka/steer":   {"kafka/transport", "catalog", "cluster", "cluster/routing"},
+	"kafka/compat":  {"kafka/transport", "catalog", "cluster", "cluster/routing"},
+	"kafka/wire":    {"kafka/transport"},
 	"kafka/api":     {"store", "store/driver"},
 	"cluster":       {"coordinator/group", "coordinator/shard"},
 	"cluster/roles": {"coordinator/group"},
@@ -94,7 +98,7 @@ var strangers = map[string][]string{
 }
 
 // loners import nothing of ours: they know nothing of topics, lanes or groups.
-var loners = []string{"tools/cli", "admission", "kafka/compat"}
+var loners = []string{"tools/cli", "admission"}
 
 func TestSocketsKnowOnlyOfAdmission(t *testing.T) {
 	if got := internalImports(t)["kafka/transport"]; !slices.Equal(got, []string{"admission"}) {

@@ -14,7 +14,7 @@ import (
 
 // pure are the packages that have no clock, socket, file, goroutine or randomness of their own, so that
 // the simulator can run them from a seed. Whatever they import from internal/ is held to the same.
-var pure = []string{"kafka/wire", "admission", "log/chain", "log/order", "log/producers", "log/fold", "log/chores", "log/budget", "cluster/fitness", "log/lane", "cluster/links", "pause", "cluster/placement", "cluster/presence"}
+var pure = []string{"kafka/wire", "kafka/compat", "kafka/steer", "admission", "log/chain", "log/order", "log/producers", "log/fold", "log/chores", "log/budget", "cluster/fitness", "log/lane", "cluster/links", "pause", "cluster/placement", "cluster/presence"}
 
 // pureFiles are the cores of packages that have their shells in them too.
 var pureFiles = []string{
@@ -26,9 +26,9 @@ var pureFiles = []string{
 
 // harmless is all that they may import from outside internal/.
 var harmless = []string{
-	"bufio", "bytes", "cmp", "container/list", "context", "encoding/binary", "errors", "fmt", "hash/crc32", "hash/fnv", "io",
+	"bufio", "bytes", "cmp", "container/list", "context", "encoding/binary", "errors", "fmt", "hash/crc32", "hash/crc64", "hash/fnv", "io",
 	"iter", "maps", "math", "math/bits", "slices", "sort", "strconv", "strings", "sync", "sync/atomic", "time", "unsafe",
-	"github.com/cespare/xxhash/v2", "github.com/twmb/franz-go/pkg/kmsg",
+	"github.com/cespare/xxhash/v2", "github.com/twmb/franz-go/pkg/kerr", "github.com/twmb/franz-go/pkg/kmsg",
 }
 
 // impure are the names in those packages, and in ours, that they may not use.
@@ -42,6 +42,10 @@ var impure = map[string][]string{
 
 // excused are the other imports that a file may have, by their beginnings.
 var excused = map[string][]string{
+	"kafka/compat/produce_answers.go": {"hash/maphash"}, // these three hash what clients choose, and the seed only decides what collides
+	"kafka/compat/produce_runs.go":    {"hash/maphash"},
+	"kafka/compat/offset_fetch.go":    {"hash/maphash"},
+
 	"format/names.go":        {"crypto/rand"},  // for NewNonce
 	"log/producers/table.go": {"hash/maphash"}, // nothing that can be seen depends on its seed
 	"log/archive/keys.go":    {"crypto/sha256"},

@@ -4,19 +4,19 @@ package mutants
 // damaged store, so each names the one unit test that must catch it. Those that it can catch are in the other suites.
 var lossMutants = []mutant{
 	{
-		name: "L1: deny a batch that is still on its way", file: "kafka/api/00_produce_answers.go",
+		name: "L1: deny a batch that is still on its way", file: "kafka/compat/produce_answers.go", likeliest: "./internal/kafka/api",
 		text:     "Refuse(CodeInDoubt, ErrStoreSilent.Error())",
 		with:     "Refuse(CodeRetry, ErrStoreSilent.Error())",
 		caughtBy: "TestAnAppendThatTheLaneSitsOnIsRefusedWithinFiveSeconds",
 	},
 	{
-		name: "L1: refuse franz-go a batch that it does not doubt", file: "kafka/api/00_produce_answers.go",
-		text:     "p.conn.gets(compat.DoubtFirst) &&",
+		name: "L1: refuse franz-go a batch that it does not doubt", file: "kafka/compat/produce_answers.go", likeliest: "./internal/kafka/api",
+		text:     "p.Gets(DoubtFirst) &&",
 		with:     "false &&",
 		caughtBy: "TestFranzGoIsRefusedOnlyABatchThatItKnowsToBeInDoubt",
 	},
 	{
-		name: "L2: call a batch a duplicate unseen", file: "kafka/api/codes.go",
+		name: "L2: call a batch a duplicate unseen", file: "kafka/compat/codes.go", likeliest: "./internal/kafka/api",
 		text:     "{lane.ErrDuplicate, kerr.RequestTimedOut}",
 		with:     "{lane.ErrDuplicate, kerr.DuplicateSequenceNumber}",
 		caughtBy: "TestEveryAnswerToAnAppendClaimsOnlyWhatIsKnown",
@@ -28,14 +28,14 @@ var lossMutants = []mutant{
 		caughtBy: "TestANewBatchIsRefusedIfAnOlderOneHasItsSequence",
 	},
 	{
-		name: "L3: let the last owner's refusal outrank a doubt", file: "kafka/api/00_produce_answers.go",
+		name: "L3: let the last owner's refusal outrank a doubt", file: "kafka/compat/produce_answers.go", likeliest: "./internal/kafka/api",
 		text:     "case a.InDoubt:",
 		with:     "case a.InDoubt && PartitionCode(a.Err) == CodeRetry:",
 		caughtBy: "TestEveryAnswerToAnAppendClaimsOnlyWhatIsKnown",
 	},
 	{
-		name: "L3: give librdkafka an ack behind an error", file: "kafka/api/00_produce_answers.go",
-		text:     "case partition.behindFailure:",
+		name: "L3: give librdkafka an ack behind an error", file: "kafka/compat/produce_answers.go", likeliest: "./internal/kafka/api",
+		text:     "case try.behindFailure:",
 		with:     "case false:",
 		caughtBy: "TestLibrdkafkaGetsNoAckBehindAnError",
 	},
@@ -82,9 +82,9 @@ var lossMutants = []mutant{
 		caughtBy: "TestEveryChangeWaitsForEarlierRequestsAndHoldsBackLaterOnes",
 	},
 	{
-		name: "L9: tell KafkaJS of several leaders", file: "kafka/api/one_leader.go",
-		text:     "{ return c.looksLikeKafkaJS() }",
-		with:     "{ return false }",
+		name: "L9: tell KafkaJS of several leaders", file: "kafka/steer/metadata.go", likeliest: "./internal/kafka/api",
+		text:     "if q.LooksLikeKafkaJS() {",
+		with:     "if false {",
 		caughtBy: "TestKafkaJSIsToldOfOneLeaderForEverything",
 	},
 	{

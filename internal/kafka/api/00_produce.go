@@ -1,4 +1,4 @@
-// Produce, v0 to v13. Versions before 3 are advertised, as Kafka does, because librdkafka will
+// Produce, v0 to v13. Versions before 3 are advertised, as Kafka does, because some clients will
 // not compress without them; the old record formats that they carry are refused.
 //
 // acks=1 waits for the store just as acks=all does.
@@ -42,7 +42,7 @@ const (
 	produceEntryBytes = 256
 	// foreseenEntries are covered by a request's cost. Any more are charged once they are seen.
 	foreseenEntries = 4
-	// maxProduceEntries is what any node takes at once. One with more memory takes more: see 00_produce_wide.go.
+	// maxProduceEntries is what any node takes at once. One with more memory takes more: see 00_produce_decode.go.
 	maxProduceEntries = 1 << 15
 
 	// A timeout that is too short for any append is meant for replication, and not for the client's own wait.

@@ -31,7 +31,7 @@ func storesZstd(topic *catalog.Topic) bool {
 // rewrite makes a valid batch what its topic asks for.
 func (p *produce) rewrite(b batch.Batch, topic *catalog.Topic) (_ batch.Batch, err error) {
 	if recompresses(topic, b) {
-		// A small request can inflate to any size. What there is no memory for now is sent again, as in 00_produce_abridge.go.
+		// A small request can inflate to any size. What there is no memory for now is sent again, as in 00_produce_decode.go.
 		if !p.outOfMemory {
 			if b, err = batch.Recompress(b, topic.Settings.Codec, topic.Settings.Levels, min(topic.Settings.MaxBatchBytes, p.conn.server.transport.MaxCost()/4)); err != nil {
 				return nil, err

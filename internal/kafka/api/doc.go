@@ -1,23 +1,22 @@
-// Package api serves Kafka's APIs on top of a [Backend]. It knows nothing of the store, and leaves
-// sockets, memory limits and the order of replies to [transport]. What it does for particular
-// clients is listed in [compat].
+// Package api serves Kafka's APIs on top of a [Backend]. It knows nothing of the store. It leaves
 //
-// No fault is reported with a code that makes a producer bump its epoch or a consumer reset its
-// position (codes.go).
+//	sockets, memory limits and the order of replies   to [transport]
+//	the bytes of Produce, Fetch and Metadata          to [wire]; the other APIs use kmsg
+//	what a particular client may be told              to [compat]
+//	which broker a client should use                  to [steer]
+//
+// The last three are pure. This package does the waiting, closing, logging and counting that they ask for.
 //
 // # Where to start
 //
 // apis.go lists what is served. Each API has a file of its own, named by its key, which opens with
-// its versions; 00_produce.go is the one to read first. A request's way is
+// its versions. Read 00_produce.go first: [produce.submit] has the append. A request's way is
 //
-//	conn.go → call.go → apis.go → the API's file → backend.go
+//	conn.go → call.go → apis.go → the API's file → a part of the Backend
 //
 // The other files are what the APIs share:
 //
-//	connections   server.go, visits.go, woken.go
-//	producers     spacing.go for acks, midstream.go
-//	encoding      wire.go, for Produce, Fetch and Metadata; the rest use kmsg
-//	answers       topics.go, admin.go, groups.go, lookups.go, access.go, maps.go, hints.go, codes.go
-//	failures      nudge.go, absences.go, alias.go
-//	workarounds   positions.go, racks.go
+//	connections   server.go, drain.go, visits.go, workarounds.go
+//	requests      order.go, weights.go, woken.go, access.go
+//	answers       topics.go, admin.go, groups.go, transactions.go, lookups.go, codes.go
 package api

@@ -1,10 +1,20 @@
-// Package compat is the one table of what Driftlog does for the sake of particular Kafka
-// clients: which client, in which versions, what it does, where that is recorded upstream, and
-// what we do about it. docs/compatibility.md is generated from it.
+// Package compat recognises Kafka clients, and decides what each may be told. Whatever a client concludes from
+// an answer must be true, and some conclude more than the answer says. It is pure: time is an argument.
 //
-// No other package looks at the name of a client's software. A connection holds the [Set] that
-// matched what its client said in ApiVersions, and the code that a row names asks that set.
-// Rows that are safe for any client, or whose client cannot be told in time, apply to all.
+// No fault is reported with a code that makes a producer bump its epoch or a consumer reset its position.
 //
-// table.go is the table, match.go and traits.go recognise clients, and recognizer.go logs and counts them.
+// Its table lists all that Driftlog does for particular clients: which client, in which versions, what it does, and
+// what we do about it. docs/compatibility.md is generated from it. No other package looks at the name of a client's
+// software, and only package steer asks which rows a client has. Rows that are safe for any client, or whose
+// client cannot be told in time, apply to all.
+//
+// # Where to start
+//
+//	table.go              the workarounds
+//	match.go, traits.go   which of them a client gets
+//	conn.go               what is remembered of a connection, and across a node's connections
+//	codes.go              Kafka's code for each outcome
+//	produce.go            one Produce request, step by step; produce_answers.go has what each batch is told
+//	fetch.go              one Fetch request
+//	groups.go, offset_fetch.go, transactions.go
 package compat

@@ -73,7 +73,7 @@ var table = []workaround{
 		upstream: []link{{"librdkafka 5476", "https://github.com/confluentinc/librdkafka/issues/5476"}},
 		remedy: "A consumer's events, listed offsets and commits come with no leader epoch, so it never asks. No log here is ever cut. " +
 			"Commits keep theirs for an admin client, and for a consumer that commits epochs itself.",
-		code: "kafka/api/positions.go", journal: "librdkafka-deadlock.md",
+		code: "kafka/compat/positions.go", journal: "librdkafka-deadlock.md",
 	},
 	{
 		name: "slow-revocation", member: SlowRevocation, affects: []releases{librdkafka.all()},
@@ -90,20 +90,20 @@ var table = []workaround{
 		remedy: "When the coordinator has moved, OffsetFetch gets KAFKA_STORAGE_ERROR, after which it does ask again. " +
 			"Each partition is also called unstable, with the offset -1000, which makes it ask anew. Under KIP-848 its heartbeats are 3.75 s apart, and bring no new assignment while an OffsetFetch is slow or being refused. " +
 			"For up to 30 s after it gains partitions, neither it nor a cooperative member hears of a change while it may be asking for its commits. If it is still asking then, a change takes all its partitions for a round.",
-		code: "kafka/api/09_offset_fetch.go", journal: "sessions.md#librdkafka-asks-for-its-commits-once",
+		code: "kafka/compat/offset_fetch.go", journal: "sessions.md#librdkafka-asks-for-its-commits-once",
 	},
 	{
 		name: "repeat-heartbeat", member: RepeatHeartbeat, affects: []releases{librdkafka.from("2.10.0")},
 		problem: "After NOT_COORDINATOR, a classic member sends no heartbeat until its next is due, so each change of coordinator costs it 3 s of its session.",
 		remedy:  "When the coordinator has moved, Heartbeat gets KAFKA_STORAGE_ERROR, after which it is sent again at once.",
-		code:    "kafka/api/12_heartbeat.go", journal: "a-lifeline.md#refused-heartbeats",
+		code:    "kafka/compat/groups.go", journal: "a-lifeline.md#refused-heartbeats",
 	},
 	{
 		name: "spare-joins", member: SpareJoins, affects: []releases{librdkafka.from("2.10.0")},
 		problem: "A consumer does not join its group for 5 minutes if a reply leaves out the node that it has just asked about its topics. " +
 			"A producer sends the requests that it had there again, even with `retries=0`.",
 		remedy: "Metadata for no topics, and all of a producer's, lists a node for 13 s after it has gone. A silent one is at its alias.",
-		code:   "kafka/api/absences.go", journal: "suites-under-crews.md#what-the-suites-found",
+		code:   "kafka/steer/metadata.go", journal: "suites-under-crews.md#what-the-suites-found",
 	},
 	{
 		name: "no-racks", member: NoRacks, affects: []releases{java.all(), librdkafka.all()},
@@ -113,20 +113,20 @@ var table = []workaround{
 			{"librdkafka 4291", "https://github.com/confluentinc/librdkafka/pull/4291"},
 		},
 		remedy: "Metadata has no racks. The consumer still reads in its own zone, but cannot choose partitions by rack. DescribeCluster has the zones.",
-		code:   "kafka/api/racks.go", journal: "relays.md#racks-that-made-groups-rebalance",
+		code:   "kafka/compat/racks.go", journal: "relays.md#racks-that-made-groups-rebalance",
 	},
 	{
 		name: "nudge", member: Nudge, affects: []releases{java.all(), librdkafka.all(), franzGo.all()},
 		problem: "A consumer asks for Metadata only when a request fails, so it waits out its timeouts on a frozen node.",
 		remedy:  "If that node was in its map or owned a lane, each other node answers one partition of one fetch with NOT_LEADER_OR_FOLLOWER, though it still serves it.",
-		code:    "kafka/api/01_fetch_nudge.go", journal: "failing-by-chance.md#nudges",
+		code:    "kafka/steer/fetch.go", journal: "failing-by-chance.md#nudges",
 	},
 	{
 		name: "nudge-on-departure", member: NudgeOnDeparture, affects: []releases{franzGo.all()},
 		problem: "A member of the consumer protocol that commits nothing keeps dialling a stopped coordinator, and loses its session. A classic one gives its session up if two dials in a row are refused.",
 		remedy: "It is nudged when any node falls silent, is killed or leaves, and once more 13 s after a silence, so that it drops its aliases. " +
 			"A node that coordinates classic members, or stops just as another goes, takes about 1 s to stop, so that they have dropped its address by then.",
-		code: "kafka/api/01_fetch_nudge.go", journal: "failing-by-chance.md#nudges",
+		code: "kafka/steer/fetch.go", journal: "failing-by-chance.md#nudges",
 	},
 	{
 		// A client belongs here only if its source shows that it sends the refused batch again, alone, unchanged and in its place, as often as it takes.
@@ -134,7 +134,7 @@ var table = []workaround{
 		problem: "A producer keeps its Metadata for minutes unless a request fails. These clients are known to retry a refused batch safely, which KafkaJS does not.",
 		remedy: "When it should go to other nodes, one idempotent batch gets NOT_LEADER_OR_FOLLOWER. No other client is refused a batch that " +
 			"could be stored: it is served where it is, until it asks for Metadata by itself.",
-		code: "kafka/api/00_produce_nudge.go", journal: "whom-to-refuse.md",
+		code: "kafka/steer/produce.go", journal: "whom-to-refuse.md",
 	},
 	{
 		name: "aliases", member: Aliases, affects: []releases{librdkafka.all(), franzGo.all()},
@@ -142,13 +142,13 @@ var table = []workaround{
 		remedy: "A nudge gives the silent broker's id a living node's address (KIP-951). franz-go heeds that only on a refusal with a " +
 			"newer leader epoch, so owners raise their epochs, and each node refuses one idempotent batch of those whose maps led there. " +
 			"Its Metadata keeps the alias for 13 s, and leaves out an owner that clients cannot reach, though that is a replica.",
-		code: "kafka/api/alias.go", journal: "leaving-a-frozen-node.md",
+		code: "kafka/steer/alias.go", journal: "leaving-a-frozen-node.md",
 	},
 	{
 		name: "hints-on-acks", member: HintsOnAcks, affects: []releases{librdkafka.all()},
 		problem: "A refusal makes an idempotent producer back off, but it reads a hint on any reply.",
 		remedy:  "It is told of an alias on an ack, and nothing is refused. Without idempotence it gets one only for a silent node, and an ack also lists the nodes that have joined the only one that it knew.",
-		code:    "kafka/api/00_produce_nudge.go", journal: "leaving-a-frozen-node.md",
+		code:    "kafka/steer/produce.go", journal: "leaving-a-frozen-node.md",
 	},
 	{
 		// Older releases take two brokers at one address for one whose id has changed.
@@ -156,72 +156,72 @@ var table = []workaround{
 		problem: "An idempotent producer sends one partition a request, and five requests at a time to a broker, so on hundreds of partitions its events wait for seconds.",
 		remedy: "Once that holds it back, its Metadata lists its nodes under 64 broker ids in all, and it opens a connection for each. " +
 			"Do not set `allow.auto.create.topics=false` on a producer: nodes tell it from a consumer by that.",
-		code: "kafka/api/wide.go", journal: "wide-maps.md",
+		code: "kafka/steer/wide.go", journal: "wide-maps.md",
 	},
 	{
 		name: "larger-fetches", member: LargerFetches, affects: []releases{java.all(), librdkafka.all(), franzGo.all()},
 		problem: "A consumer reads at most 1 MiB of a partition in each round trip, so on a hot partition it catches up slowly, or never.",
 		remedy: "If it asks for exactly that default, the partitions on which it is behind share 7 MiB more a reply, within `fetch.max.bytes`. " +
 			"Set `max.partition.fetch.bytes` to any other value, and that is kept to.",
-		code: "kafka/api/01_fetch_backlog.go", journal: "hot-partitions.md",
+		code: "kafka/compat/fetch_backlog.go", journal: "hot-partitions.md",
 	},
 	{
 		name: "open-ends", member: OpenEnds, affects: []releases{java.all(), librdkafka.all(), franzGo.all()},
 		problem: "After an error, a consumer waits before it fetches that partition again, franz-go for up to 5 s.",
 		remedy:  "While slow puts keep a member from telling a quiet partition's end, a fetch that has a session or gets events is told a high watermark of -1, and no error.",
-		code:    "kafka/api/01_fetch.go", journal: "bugs/l14-member-behind.md",
+		code:    "kafka/compat/fetch.go", journal: "bugs/l14-member-behind.md",
 	},
 	{
 		name: "untold-ends", member: UntoldEnds, affects: []releases{franzGo.before("1.22.4").orUnknown()},
 		problem: "It hands a partition that has no events to the application too, which could take a high watermark of -1 to mean that it has read everything.",
 		remedy:  "Such a partition is left out of the reply, so the application sees nothing of it.",
-		code:    "kafka/api/01_fetch_wire.go", journal: "bugs/l14-member-behind.md",
+		code:    "kafka/compat/fetch.go", journal: "bugs/l14-member-behind.md",
 	},
 	{
 		name: "steady-retries", member: SteadyRetries, affects: []releases{franzGo.all()},
 		problem: "A consumer doubles its wait, up to 5 s, each time that a partition is refused, so it is late when an outage ends.",
 		remedy: "From the second fetch in a row that a node can neither serve nor send elsewhere, it waits 0.5 s and answers FETCH_SESSION_TOPIC_ID_ERROR. " +
 			"The client logs \"topic id issues\", which is harmless, looks at Metadata, and fetches again at once.",
-		code: "kafka/api/01_fetch_again.go", journal: "late-readers.md#after-an-outage-or-a-cut",
+		code: "kafka/compat/fetch.go", journal: "late-readers.md#after-an-outage-or-a-cut",
 	},
 	{
 		name: "early-hang-up", member: EarlyHangUp, affects: []releases{java.all(), librdkafka.all()},
 		problem: "Without KIP-890, a producer's batches are refused on the connections that it had before an abort. It then backs off, and librdkafka stalls if it aborts meanwhile.",
 		remedy:  "Those connections are closed while it waits for AddPartitionsToTxn, so it sends its next batch on a new one, and nothing is refused.",
-		code:    "kafka/api/00_produce_hang_up.go", journal: "after-an-abort.md",
+		code:    "kafka/api/transactions.go", journal: "after-an-abort.md",
 	},
 	{
 		// Older releases would fail the abort.
 		name: "epoch-after-abort", member: EpochAfterAbort, affects: []releases{librdkafka.from("2.0.0")},
 		problem: "An abort without `flush` can leave a producer's sequences behind or ahead of those that are stored. A later transaction in the same epoch is then refused, and has to abort too.",
 		remedy:  "Once an abort is done, EndTxn gets UNKNOWN_PRODUCER_ID. The client asks for its next epoch, and then reports success. The code shows only in its debug log and on the wire.",
-		code:    "kafka/api/26_end_txn.go", journal: "bugs/gap-after-an-abort.md",
+		code:    "kafka/compat/transactions.go", journal: "bugs/gap-after-an-abort.md",
 	},
 	{
 		// Older releases have no leader epochs, by which to ignore a stand-in that is out of date.
 		name: "stand-in-for-readers", member: StandInForReaders, affects: []releases{librdkafka.from("2.1.0")},
 		problem: "Told that a partition has no leader, `query_watermark_offsets` fails for 15 minutes without asking again, unless the client reads or writes that topic.",
 		remedy:  "If a request for Metadata would create no topic, as a consumer's does not, up to three living nodes share such partitions as their leaders. A refusal there makes the client ask again.",
-		code:    "kafka/api/03_metadata.go", journal: "bugs/stale-watermarks.md",
+		code:    "kafka/steer/metadata.go", journal: "bugs/stale-watermarks.md",
 	},
 	{
 		name: "rebootstrap", member: Rebootstrap, affects: []releases{java.from("4.0.0")},
 		problem: "A producer waits 30 s for requests that it has sent to a frozen node, whatever Metadata says.",
 		remedy:  "With `--healthy-bootstrap`, one batch is refused, and its next Metadata gets REBOOTSTRAP_REQUIRED (KIP-1102).",
-		code:    "kafka/api/00_produce_nudge.go", journal: "leaving-a-frozen-node.md#java",
+		code:    "kafka/steer/bootstrap.go", journal: "leaving-a-frozen-node.md#java",
 	},
 	{
 		name: "close-seed", member: CloseSeed, affects: []releases{java.from("4.4.0")},
 		problem: "It keeps the connection that it bootstrapped on, and uses that for the next rebootstrap, even if the node has since frozen.",
 		remedy:  "With `--healthy-bootstrap`, that connection is closed once it has had its Metadata. The client logs \"Node -1 disconnected\".",
-		code:    "kafka/api/00_produce_nudge.go", journal: "one-nudge.md#java",
+		code:    "kafka/steer/bootstrap.go", journal: "one-nudge.md#java",
 	},
 	{
 		name: "list-bootstrap", member: ListBootstrap, affects: []releases{java.all(), kafkaPython.all()},
 		problem: "kafka-python, aiokafka, and Java before 4.0 or with `metadata.recovery.strategy=none`, never go back to their seeds, so they do not find nodes that replace all that they knew.",
 		remedy: "With `--bootstrap`, Metadata lists that address as a broker that leads nothing: for kafka-python only if it names a topic. " +
 			"aiokafka is known by asking for Metadata v5 or less and not naming its software.",
-		code: "kafka/api/bootstrap.go", journal: "bugs/h20-replaced-nodes.md",
+		code: "kafka/steer/bootstrap.go", journal: "bugs/h20-replaced-nodes.md",
 	},
 	{
 		name: "stay-at-deputy", member: StayAtDeputy, affects: []releases{java.from("3.0.0")},
@@ -233,26 +233,26 @@ var table = []workaround{
 		name: "await-news", member: AwaitNews, affects: []releases{franzGo.all()},
 		problem: "It asks for Metadata the moment that a node dies, before others know. If the answer names that node, it waits 5 s to ask again. And if that node refuses its FindCoordinator, a classic member gives up its session unless the next one answers.",
 		remedy:  "Metadata is held for 150 ms, unless it is asked of a seed, or was asked on that connection in the last 5 s. A node that refuses it after a pause gives a hint, so that it does not wait for Metadata. For 13 s after a node has died or left, its FindCoordinator for a group does not wait for a new owner.",
-		code:    "kafka/api/03_metadata.go", journal: "leaving-a-frozen-node.md#kills-and-stops",
+		code:    "kafka/steer/metadata.go", journal: "leaving-a-frozen-node.md#kills-and-stops",
 	},
 	{
 		name: "owners-for-writers", member: OwnersForWriters, affects: []releases{java.all(), librdkafka.all()},
 		problem: "A producer loses time if Metadata names a node that only serves readers. These clients never consume where they produce.",
 		remedy:  "On a connection that has produced, Metadata names owners only.",
-		code:    "kafka/api/03_metadata.go",
+		code:    "kafka/steer/metadata.go",
 	},
 	{
 		name: "late-retries", member: LateRetries, affects: []releases{java.all()},
 		problem: "A producer has five requests in flight to each node, so after a takeover it may retry a batch behind any number of later ones.",
 		remedy:  "A used sequence whose batch is no longer in the log gets REQUEST_TIMED_OUT, since it may have been stored. From other clients it is a new start.",
-		code:    "kafka/api/00_produce.go", journal: "remembering-producers.md#wrong-guesses",
+		code:    "kafka/compat/produce.go", journal: "remembering-producers.md#wrong-guesses",
 	},
 	{
 		name: "no-implied-acks", member: NoImpliedAcks, affects: []releases{librdkafka.all()},
 		problem: "If a batch gets an error and the next one an ack, an idempotent producer reports success for both, the first with offset -1. When a partition moves, those two can go to different brokers, and the process can abort.",
 		remedy: "The next one gets REQUEST_TIMED_OUT. The client sends both again, and is told their offsets. " +
 			"A partition's first batches after a move or a reconnection get NOT_LEADER_OR_FOLLOWER once, which uses none of `retries`. A transaction is spared that.",
-		code: "kafka/api/00_produce_answers.go", journal: "bugs/l3-acks-without-offsets.md",
+		code: "kafka/compat/produce_answers.go", journal: "bugs/l3-acks-without-offsets.md",
 	},
 	{
 		// The remedy rests on what the client does, and its manual promises less. End the range only at a release that is known to infer no ack.
@@ -260,7 +260,7 @@ var table = []workaround{
 		problem: "An idempotent producer takes an ack to cover any earlier batch whose answer it has missed. It reports that one with offset -1, and can abort. No node can know that it has missed one.",
 		remedy: "A stored batch gets its offset with the code DUPLICATE_SEQUENCE_NUMBER. The client reports success at that offset, and infers nothing. " +
 			"The code shows only in its debug log and on the wire, and does not mean that anything was sent twice.",
-		code: "kafka/api/00_produce_answers.go", journal: "bugs/c-librdkafka-aborts.md#an-ack-that-covers-one-batch",
+		code: "kafka/compat/produce_answers.go", journal: "bugs/c-librdkafka-aborts.md#an-ack-that-covers-one-batch",
 	},
 	{
 		name: "no-refusals", member: NoRefusals, affects: []releases{franzGo.before("1.20.7")},
@@ -268,13 +268,13 @@ var table = []workaround{
 		remedy: "An idempotent batch that is to be sent again is left out of the reply. The client logs an error, keeps the batch past its deadline, and asks for Metadata. It gets no hints, so it may wait 5 s after a move, and a nudge may not move it. " +
 			"Its producer epochs begin at 16384, so that a node which it has not greeted knows it too. " +
 			"A franz-go that hides its version is taken for such a release if it greets with ApiVersions v4 or less, and its software's name or its `client.id` is `kgo`.",
-		code: "kafka/api/00_produce_answers.go", journal: "bugs/l1-false-acks.md",
+		code: "kafka/compat/produce_answers.go", journal: "bugs/l1-false-acks.md",
 	},
 	{
 		name: "doubt-in-transactions", member: DoubtInTransactions, affects: []releases{franzGo.from("1.20.7").orUnknown()},
 		problem: "Without KIP-890, a producer that is aborting gives a batch up when its retry is refused, though the first try may be stored. It uses that sequence again, and its next transaction fails.",
 		remedy:  "Such a transaction's batch gets NOT_LEADER_OR_FOLLOWER only after REQUEST_TIMED_OUT, so the abort waits until it is stored. The client goes to another node one or two retries later.",
-		code:    "kafka/api/00_produce_answers.go", journal: "bugs/n6-freed-sequence.md",
+		code:    "kafka/compat/produce_answers.go", journal: "bugs/n6-freed-sequence.md",
 	},
 	{
 		name: "doubt-first", member: DoubtFirst, affects: []releases{{client: franzGo, from: "1.20.7", before: "1.22.2"}},
@@ -282,21 +282,21 @@ var table = []workaround{
 		upstream: []link{{"franz-go 1484", "https://github.com/twmb/franz-go/issues/1484"}},
 		remedy: "An idempotent batch gets NOT_LEADER_OR_FOLLOWER only after REQUEST_TIMED_OUT, which makes the client keep it past its deadline. So it goes to another node one retry later. " +
 			"So does a client that looks like such a release, and gives no name or version that nodes know.",
-		code: "kafka/api/00_produce_answers.go", journal: "bugs/l1-false-acks.md",
+		code: "kafka/compat/produce_answers.go", journal: "bugs/l1-false-acks.md",
 	},
 	{
 		name: "never-steer", member: NeverSteer, affects: []releases{java.before("3.4.0").orUnknown(), franzGo.before("1.22.4").orUnknown()},
 		problem:  "A consumer stays with a preferred replica that refuses it or has died: Java for 5 minutes, franz-go for 30.",
 		upstream: []link{{"KAFKA-14379", "https://github.com/apache/kafka/pull/12956"}},
 		remedy:   "It is never given a preferred replica, so it may read from outside its zone.",
-		code:     "kafka/api/01_fetch_steer.go", journal: "relays.md#getting-clients-to-come-back",
+		code:     "kafka/steer/replicas.go", journal: "relays.md#getting-clients-to-come-back",
 	},
 	{
 		name: "wake-offsets", member: WakeOffsets, affects: []releases{librdkafka.from("2.10.0").orUnknown()},
 		problem:  "Once its group's coordinator has left Metadata, `send_offsets_to_transaction` hangs until one of the producer's connections opens or closes, whatever its timeout.",
 		upstream: []link{{"librdkafka 5511", "https://github.com/confluentinc/librdkafka/issues/5511"}},
 		remedy:   "If its transaction has no offsets 2 s after AddOffsetsToTxn, that connection is closed. For 13 s after that, or after a node has gone while transactions are open, so are new connections that stay silent for 4 s. The client connects again, and its transaction goes on.",
-		code:     "kafka/api/24_add_to_txn_wake.go", journal: "applications.md#librdkafka-waits-for-a-coordinator-that-it-has-dropped",
+		code:     "kafka/compat/transactions.go", journal: "applications.md#librdkafka-waits-for-a-coordinator-that-it-has-dropped",
 	},
 	{
 		name: "no-fence", member: NoFence, affects: []releases{java.all(), librdkafka.all(), kafkaPython.all(), kafkaJS.all(), franzGo.all(), sarama.all(), kafkaGo.all()},
@@ -308,31 +308,31 @@ var table = []workaround{
 		name: "numbered-by-request", member: NumberedByRequest, affects: []releases{java.all()},
 		problem: "It has no fence, but its correlation ids count across all its connections.",
 		remedy:  "A straggler that comes after the wait is refused if its id is lower than that of a stored batch. Producers on one machine need different `client.id`s for that.",
-		code:    "kafka/api/00_produce_sender.go", journal: "order-across-routes.md#clients-that-a-refusal-harms",
+		code:    "kafka/compat/produce_sender.go", journal: "order-across-routes.md#clients-that-a-refusal-harms",
 	},
 	{
 		name: "hush", member: Hush, affects: []releases{java.all(), kafkaPython.all()},
 		problem: "Without idempotence, it reverses the batches that a stopping node refuses.",
 		remedy:  "Before that node refuses anything, it asks the producer to pause (KIP-219) and answers what is in flight, for up to 250 ms. It closes the connection once its lanes are elsewhere. It closes an idle Java producer's connection at the start, and pauses the next in its reply to ApiVersions. For up to 1 s it still passes on the batches of any other that was idle, and pauses it with their acks.",
-		code:    "kafka/api/hush.go", journal: "bugs/l11-late-batches.md",
+		code:    "kafka/steer/drain.go", journal: "bugs/l11-late-batches.md",
 	},
 	{
 		name: "stay-paused", member: StayPaused, affects: []releases{kafkaPython.all()},
 		problem: "It forgets a pause when its connection ends. It then connects to the stopping node again, and is refused after all. It also drops the acks that it reads together with the end of a connection, and sends their batches again.",
 		remedy:  "Its paused connection stays open until that node exits. Without idempotence, a connection that is to end behind a reply is paused, and ends 250 ms later.",
-		code:    "kafka/api/hush.go", journal: "bugs/l11-late-batches.md",
+		code:    "kafka/steer/drain.go", journal: "bugs/l11-late-batches.md",
 	},
 	{
 		name: "early-refusals", member: EarlyRefusals, affects: []releases{librdkafka.all()},
 		problem: "Without idempotence, it sends later batches to a new leader while the old one's refusals are still to come. It does not pause when asked.",
 		remedy:  "A node that is to stop refuses its new batches at once, and answers those in flight for up to 250 ms, before Metadata names another node.",
-		code:    "kafka/api/hush.go", journal: "bugs/l11-late-batches.md",
+		code:    "kafka/steer/drain.go", journal: "bugs/l11-late-batches.md",
 	},
 	{
 		name: "numbered-by-time", member: NumberedByTime, affects: []releases{librdkafka.all(), kafkaPython.all(), franzGo.all(), sarama.all()},
 		problem: "It has no fence, and only its timestamps tell which of two batches is the earlier.",
 		remedy:  "The same, by each batch's first timestamp.",
-		code:    "kafka/api/00_produce_sender.go", journal: "order-across-routes.md#clients-that-a-refusal-harms",
+		code:    "kafka/compat/produce_sender.go", journal: "order-across-routes.md#clients-that-a-refusal-harms",
 	},
 
 	{
@@ -353,7 +353,7 @@ var table = []workaround{
 		name: "stray-readers", affects: []releases{librdkafka.all()},
 		problem: "A consumer can take a former owner for its preferred replica, and no error makes it leave.",
 		remedy:  "Any node serves it. If a nudge does not move it, the node names its leader as the preferred replica.",
-		code:    "kafka/api/01_fetch_steer.go", journal: "librdkafka-deadlock.md#a-second-way-to-stop",
+		code:    "kafka/steer/replicas.go", journal: "librdkafka-deadlock.md#a-second-way-to-stop",
 	},
 	{
 		name: "routes-in-turn", affects: []releases{librdkafka.all()},
@@ -371,13 +371,13 @@ var table = []workaround{
 		name: "always-a-replica", affects: []releases{java.all()},
 		problem: "Release 3.9 takes a partition with no replica for a change of racks, and rebalances the group.",
 		remedy:  "A partition that has no owner lists the node that was asked.",
-		code:    "kafka/api/racks.go", journal: "relays.md#racks-that-made-groups-rebalance",
+		code:    "kafka/compat/racks.go", journal: "relays.md#racks-that-made-groups-rebalance",
 	},
 	{
 		name: "send-back-both-ways", affects: []releases{franzGo.all()},
 		problem: "A consumer stays with a preferred replica that answers NOT_LEADER_OR_FOLLOWER, unless the leader has changed.",
 		remedy:  "A node that refuses it also names its leader as the preferred replica, beside the error.",
-		code:    "kafka/api/01_fetch_steer.go", journal: "relays.md#getting-clients-to-come-back",
+		code:    "kafka/steer/replicas.go", journal: "relays.md#getting-clients-to-come-back",
 	},
 	{
 		name: "reset-connections", affects: []releases{franzGo.all()},
@@ -389,7 +389,7 @@ var table = []workaround{
 		name: "large-requests", affects: []releases{franzGo.all()},
 		problem: "After a stall a producer sends up to 100 MB in one request, and sends the same again if the connection is closed.",
 		remedy:  "A node stores the batches that it has memory for, and gives the rest a retriable error.",
-		code:    "kafka/api/00_produce_abridge.go", journal: "three-packages-at-the-front.md#a-request-that-does-not-fit",
+		code:    "kafka/wire/produce_abridge.go", journal: "three-packages-at-the-front.md#a-request-that-does-not-fit",
 	},
 	{
 		name: "always-a-coordinator", affects: []releases{franzGo.all()},
@@ -413,33 +413,33 @@ var table = []workaround{
 		name: "lingering-brokers", affects: []releases{kafkaGo.all()},
 		problem: "A writer may fail an append for good, with BROKER_NOT_AVAILABLE, if one Metadata reply takes away both a partition's leader and that node.",
 		remedy:  "For a client with no `client.id`, which is kafka-go's default, Metadata lists a node for 13 s after it has gone.",
-		code:    "kafka/api/absences.go", journal: "suites-under-crews.md#what-the-suites-found",
+		code:    "kafka/steer/metadata.go", journal: "suites-under-crews.md#what-the-suites-found",
 	},
 	{
 		name: "deflection", affects: []releases{kafkaGo.all()},
 		problem: "A writer may spend all its attempts on a dead leader, if that is also the node that it asks for Metadata. It does not retry an append whose partition has no leader.",
 		remedy:  "For a client with no `client.id` that asks about all topics, a node names others as leaders in place of itself. It names a leader even for a partition that has no owner.",
-		code:    "kafka/api/deflection.go", journal: "suites-under-crews.md#kafka-go-and-its-one-source-of-metadata",
+		code:    "kafka/steer/deflection.go", journal: "suites-under-crews.md#kafka-go-and-its-one-source-of-metadata",
 	},
 	{
 		name: "one-leader", affects: []releases{kafkaJS.all()},
 		problem: "If one of a `send`'s several leaders fails, a producer may drop those events and report success. If one batch of a request is refused, it sends all of them again.",
 		remedy: "For a client that asks for Metadata v6 and does not name its software, one node leads every partition. " +
 			"A node that is stopping refuses all of its request or none.",
-		code: "kafka/api/one_leader.go", journal: "bugs/l9-kafkajs-one-leader.md",
+		code: "kafka/steer/one_leader.go", journal: "bugs/l9-kafkajs-one-leader.md",
 	},
 	{
 		name: "stand-in", affects: []releases{aiokafka.all()},
 		problem: "If a partition has no leader, a producer drops a batch that has waited for 40 s. An idempotent one then gets OUT_OF_ORDER_SEQUENCE_NUMBER there until it is restarted.",
 		remedy:  "For a client that asks for Metadata v5 or less and does not name its software, the node that answers leads such a partition. It refuses the batch, and the client tries again.",
-		code:    "kafka/api/03_metadata.go", journal: "bugs/aiokafka-sequence-gap.md",
+		code:    "kafka/steer/metadata.go", journal: "bugs/aiokafka-sequence-gap.md",
 	},
 	{
 		name: "whole-replies", affects: []releases{kafkaJS.all()},
 		problem: "If any partition of a fetch has an error, a consumer drops the events of all the others and joins its group anew.",
 		remedy: "While slow puts keep a member from telling a quiet partition's end, that partition is left out of a reply that has events. " +
 			"That is for a client that sends Fetch v8 or v11 with no session, and does not name its software.",
-		code: "kafka/api/01_fetch.go", journal: "bugs/l14-member-behind.md",
+		code: "kafka/compat/fetch.go", journal: "bugs/l14-member-behind.md",
 	},
 	{
 		name: "top-up", affects: []releases{kafkaJS.all()},
@@ -452,7 +452,7 @@ var table = []workaround{
 		problem: "A transactional producer repeats neither EndTxn nor TxnOffsetCommit if its connection is closed, as Driftlog does after an abort or a change of coordinator.",
 		remedy: "TxnOffsetCommit v1 gets NOT_COORDINATOR instead, once. EndTxn is taken on any connection if the `clientId` contains `kafkajs`, as the default does: " +
 			"keep that in the name, or a commit may fail after a takeover or a move.",
-		code: "kafka/api/transactions.go", journal: "coordinating-transactions.md#clients",
+		code: "kafka/compat/transactions.go", journal: "coordinating-transactions.md#clients",
 	},
 	{
 		name: "max-timestamp", affects: []releases{sarama.all()},
