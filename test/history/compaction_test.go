@@ -197,6 +197,12 @@ func TestWithBothPoliciesOldKeysExpireAlthoughTheBaseIsWrittenAgainAndAgain(t *t
 			}
 		}
 		time.Sleep(time.Minute)
+		// Keys are still expiring. Read just after the start has moved, since a read that it overtakes is rightly out of range.
+		for start, began := o.start(tb.p), time.Now(); o.start(tb.p) == start; time.Sleep(latency) {
+			if time.Since(began) > time.Minute {
+				r.Fatalf("offset %d is still there", start)
+			}
+		}
 		tb.wantOnlyValues(o)
 		if time.Sleep(11 * time.Minute); r.packBytes() > 0 {
 			r.Fatalf("%q are left", r.keys("packs/"))
