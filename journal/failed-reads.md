@@ -81,5 +81,5 @@ A spill that is *lost* never comes back, so a refusal lasts until the producer t
 ## The simulator
 
 `TestAnUnservedObjectIsNeverTakenForMissing` fails every get of one kind of object for 35 s, patient or not, while topics are cleaned and nodes crash. It has a random stream of its own.
-A seed takes about a second of processor, so `make sim` runs 100. Three mutants restore the old mistakes, and seed 3 catches each.
+`make sim` runs 100 seeds, in 26 s of processor. Three mutants restore the old mistakes, and one of the first six seeds catches each.
 Our first version had not caught one of them when we stopped it: ordinary producers are answered long before their batches are cleaned. So each partition now has a producer that hears no answer.

@@ -28,7 +28,6 @@ func RunUnserved(seed uint64, trace io.Writer) error {
 	s := &w.scenario
 	s.faults = [faultKinds]bool{forgetting: true, badClientLinks: true, crashes: true, deletions: w.chance(0.5), whims: w.chance(0.5)}
 	s.limits.Bounds = format.DefaultBounds
-	s.limits.Bounds.RootProducers = 1 // so that checkpoints have parts
 	s.limits.Spills.IdleFor, s.producerRoom, s.producers = 0, oneOf(w, 0, 3), 6
 	s.nodes, s.latency, s.appendGap, s.faultGap, s.intensity = 3, span{ms, 10 * ms}, time.Second, 8*time.Second, 3
 	s.demand = drawDemand(seed)
@@ -36,6 +35,8 @@ func RunUnserved(seed uint64, trace io.Writer) error {
 	_, err := w.run(seed, func() {
 		w.startNodes()
 		w.startClients()
+		// This gives checkpoints parts. Clients that began under it would try every bound, which at the default sizes takes seconds.
+		s.limits.Bounds.RootProducers = 1
 		w.runFor(calmFor)
 		w.startFaults()
 		for _, p := range w.truth.partitions() {
