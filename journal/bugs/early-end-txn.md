@@ -67,3 +67,6 @@ Two rules are kept for such nodes: an inherited part takes no write until it is 
 - `TestAnEndAndItsRepeatsWaitUntilEveryMarkerIsCommitted`, `TestNoTransactionBeginsUntilTheLastOnesMarkersAreCommitted` and `TestKafkaJSsCommitOutlastsALateMarker`.
 
 The simulator no longer catches the two mutants that add to an inherited part, in 150 runs, since its producers all wait for their answers. Unit tests still do, and so does the model with `EARLIER_BUILD`.
+
+**Wrong guess:** that an empty transaction under KIP-890 could wait like any other. An id has 16 places for waiters, and the simulator spends an id's epochs by ending 32,000 empty
+transactions at once. Its count of rare paths showed that no producer ran out of epochs any more. Such an EndTxn has no marker to wait for, and is answered on its record, as before.

@@ -145,8 +145,11 @@ func (r EndRequest) apply(m *machine, ticket shard.Ticket, on part.Connection) e
 		t.end(wish)
 		t.raiseEpoch()
 		t.rollOver(r.Spare)
-		t.save()
-		t.answerOnceMarked(ticket)
+		if t.save(); t.marked() { // it wrote nothing, so it need not take one of the id's few places for waiters
+			m.state.Reply(shard.Reply{Ticket: ticket, Answer: t.current})
+		} else {
+			t.answerOnceMarked(ticket)
+		}
 		return nil
 	case !r.SentOnce && !t.gate.Pass(on, m.config.Now()):
 		return deputy.ErrOldConnection
