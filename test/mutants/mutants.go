@@ -19,6 +19,7 @@ type suite struct {
 }
 
 var suites = []suite{
+	{"Steered", steeringMutants}, {"Believes", beliefMutants},
 	{"Unserved", unservedMutants}, {"", outdatedMutants},
 	{"Promises", mutants}, {"Atomic", partMutants}, {"Atomic", transactionMutants}, {"LastValue", compactionMutants}, {"", unsimulatedMutants}, {"", lossMutants},
 	{"", earlyProducerMutants},
