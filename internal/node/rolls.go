@@ -13,7 +13,7 @@ import (
 // rollService is DescribeProducers, from a node that does not own the partitions.
 const rollService mesh.Service = "driftlog-roll"
 
-// A roll is a [lane.Roll] between nodes.
+// A roll is a [lane.ProducerListing] between nodes.
 type roll struct {
 	Partition format.Partition
 	MaxOthers int
@@ -22,15 +22,15 @@ type roll struct {
 }
 
 // DescribeProducers asks each owner for its share, side by side.
-func (n *Node) DescribeProducers(ctx context.Context, rolls []lane.Roll) {
-	atOwners(ctx, n, pointers(rolls), func(r *lane.Roll) format.Partition { return r.Partition }, n.describeProducersAt, n.describeProducersHere)
+func (n *Node) DescribeProducers(ctx context.Context, rolls []lane.ProducerListing) {
+	atOwners(ctx, n, pointers(rolls), func(r *lane.ProducerListing) format.Partition { return r.Partition }, n.describeProducersAt, n.describeProducersHere)
 }
 
-func (n *Node) describeProducersHere(ctx context.Context, rolls []*lane.Roll) {
-	atOwnLanes(ctx, n, rolls, func(r *lane.Roll) (format.Partition, *error) { return r.Partition, &r.Err }, (*laneio.Lane).DescribeProducers)
+func (n *Node) describeProducersHere(ctx context.Context, rolls []*lane.ProducerListing) {
+	atOwnLanes(ctx, n, rolls, func(r *lane.ProducerListing) (format.Partition, *error) { return r.Partition, &r.Err }, (*laneio.Lane).DescribeProducers)
 }
 
-func (n *Node) describeProducersAt(ctx context.Context, owner *format.Statement, rolls []*lane.Roll) {
+func (n *Node) describeProducersAt(ctx context.Context, owner *format.Statement, rolls []*lane.ProducerListing) {
 	var question, answer []roll
 	for _, r := range rolls {
 		question = append(question, roll{Partition: r.Partition, MaxOthers: r.MaxOthers})
@@ -45,9 +45,9 @@ func (n *Node) describeProducersAt(ctx context.Context, owner *format.Statement,
 
 // describeProducersForPeer answers describeProducersAt.
 func (n *Node) describeProducersForPeer(ctx context.Context, asked []roll) ([]roll, error) {
-	rolls := make([]lane.Roll, len(asked))
+	rolls := make([]lane.ProducerListing, len(asked))
 	for i, r := range asked {
-		rolls[i] = lane.Roll{Partition: r.Partition, MaxOthers: r.MaxOthers}
+		rolls[i] = lane.ProducerListing{Partition: r.Partition, MaxOthers: r.MaxOthers}
 	}
 	n.describeProducersHere(ctx, pointers(rolls))
 	for i, r := range rolls {

@@ -37,7 +37,6 @@ type Appender interface {
 }
 
 const (
-
 	// produceEntryBytes is what each topic and each partition of a request takes, with its reply.
 	produceEntryBytes = 256
 	// foreseenEntries are covered by a request's cost. Any more are charged once they are seen.

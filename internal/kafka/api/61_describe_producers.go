@@ -18,7 +18,7 @@ import (
 // A ProducerDescriber knows who has appended to a partition.
 type ProducerDescriber interface {
 	// DescribeProducers has the partitions' owners list their producers.
-	DescribeProducers(ctx context.Context, rolls []lane.Roll)
+	DescribeProducers(ctx context.Context, listings []lane.ProducerListing)
 }
 
 const (
@@ -42,7 +42,7 @@ func (s *Server) weighProducers(_ *call, req *kmsg.DescribeProducersRequest) int
 func (s *Server) describeProducers(ctx context.Context, req *kmsg.DescribeProducersRequest) kmsg.Response {
 	resp := &kmsg.DescribeProducersResponse{Topics: make([]kmsg.DescribeProducersResponseTopic, len(req.Topics))}
 	finder, others := s.newTopicFinder(ctx, auth.Read), min(maxListedProducers, maxAllListedProducers/max(1, partitionsToDescribe(req)))
-	var questions []lane.Roll
+	var questions []lane.ProducerListing
 	var answers []*kmsg.DescribeProducersResponseTopicPartition
 	asked := map[wire.TopicPartition]bool{}
 	for i, topic := range req.Topics {
@@ -55,7 +55,7 @@ func (s *Server) describeProducers(ctx context.Context, req *kmsg.DescribeProduc
 			partition, code := finder.partition(key.Topic, index)
 			asked[key], partitions = true, append(partitions, kmsg.DescribeProducersResponseTopicPartition{Partition: index, ErrorCode: code})
 			if code == 0 {
-				questions, answers = append(questions, lane.Roll{Partition: partition, MaxOthers: others}), append(answers, &partitions[len(partitions)-1])
+				questions, answers = append(questions, lane.ProducerListing{Partition: partition, MaxOthers: others}), append(answers, &partitions[len(partitions)-1])
 			}
 		}
 		resp.Topics[i] = kmsg.DescribeProducersResponseTopic{Topic: topic.Topic, Partitions: partitions}

@@ -486,9 +486,9 @@ func (b *fakeBackend) Read(_ context.Context, reads []lane.Read, maxBytes int) <
 
 // DeleteRecords deletes nothing. Its answer shows what was asked.
 // DescribeProducers knows one producer, whose transaction is open from the offset that is the partition's index.
-func (b *fakeBackend) DescribeProducers(_ context.Context, rolls []lane.Roll) {
-	for i := range rolls {
-		rolls[i].Producers = []lane.Enrolled{{ID: 7, Epoch: 1, LastSequence: 2, OpenFrom: int64(rolls[i].Partition.Index)}}
+func (b *fakeBackend) DescribeProducers(_ context.Context, listings []lane.ProducerListing) {
+	for i := range listings {
+		listings[i].Producers = []lane.Enrolled{{ID: 7, Epoch: 1, LastSequence: 2, OpenFrom: int64(listings[i].Partition.Index)}}
 	}
 }
 

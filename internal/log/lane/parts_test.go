@@ -421,8 +421,8 @@ func TestAProducerWithAnOpenPartIsRecalledFromItsSpillAndNeverForgotten(t *testi
 	owner.spillAll(work, limits)
 	_, err := work.Spill(t.Context(), limits, -1)
 	s.must(err)
-	roll := Roll{Partition: payments, MaxOthers: 1}
-	if owner.CallRoll(&roll); !slices.Equal(roll.Producers, []Enrolled{{7, 0, -1, -1, 0}}) {
+	roll := ProducerListing{Partition: payments, MaxOthers: 1}
+	if owner.DescribeProducers(&roll); !slices.Equal(roll.Producers, []Enrolled{{7, 0, -1, -1, 0}}) {
 		t.Fatalf("its producers are %+v", roll)
 	}
 	s.wantOffset(owner.finish(owner.transact(0, 1)), 1)

@@ -86,13 +86,13 @@ func (l *Lane) DeleteRecords(ctx context.Context, deletions []*lane.Deletion) {
 	lane.DeleteRecords(ctx, (*host)(l), deletions)
 }
 
-// DescribeProducers is [lane.Log.CallRoll] for each, after one confirmation for all.
-func (l *Lane) DescribeProducers(ctx context.Context, rolls []*lane.Roll) {
+// DescribeProducers is [lane.Log.DescribeProducers] for each, after one confirmation for all.
+func (l *Lane) DescribeProducers(ctx context.Context, rolls []*lane.ProducerListing) {
 	err := l.await(ctx, (*lane.Owner).Confirm)
 	for _, r := range rolls {
 		if r.Err = err; err == nil {
 			l.mu.RLock()
-			l.owner.CallRoll(r)
+			l.owner.DescribeProducers(r)
 			l.mu.RUnlock()
 		}
 	}

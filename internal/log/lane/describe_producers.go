@@ -9,8 +9,8 @@ import (
 	"driftlog/internal/log/fold"
 )
 
-// A Roll lists a partition's producers: all that have an open part, and up to MaxOthers of those that have come last.
-type Roll struct {
+// A ProducerListing lists a partition's producers: all that have an open part, and up to MaxOthers of those that have come last.
+type ProducerListing struct {
 	Partition format.Partition
 	MaxOthers int
 
@@ -18,7 +18,7 @@ type Roll struct {
 	Err       error
 }
 
-// An Enrolled is one producer in a [Roll].
+// An Enrolled is one producer in a [ProducerListing].
 type Enrolled struct {
 	ID    int64
 	Epoch int16
@@ -28,8 +28,8 @@ type Enrolled struct {
 	OpenFrom     int64
 }
 
-// CallRoll needs an owner's log, since a replica knows no producers. It may be a zombie's.
-func (l *Log) CallRoll(r *Roll) {
+// DescribeProducers needs an owner's log, since a replica knows no producers. It may be a zombie's.
+func (l *Log) DescribeProducers(r *ProducerListing) {
 	if _, r.Err = l.serve(r.Partition, AnyLeaderEpoch); r.Err != nil {
 		return
 	}
