@@ -5,6 +5,7 @@ package api
 
 import (
 	"context"
+	"slices"
 
 	"github.com/twmb/franz-go/pkg/kmsg"
 
@@ -18,7 +19,7 @@ func (s *Server) weighCreations(_ *call, req *kmsg.CreateTopicsRequest) (bytes i
 	for _, asked := range req.Topics {
 		bytes += int(max(asked.NumPartitions, 0)) * partitionBytes
 	}
-	return s.upToRoom(bytes) + weightOf(len(req.Topics)*len(catalog.KnownSettings), 0)
+	return s.upToRoom(bytes) + len(req.Topics)*len(catalog.KnownSettings)*settingBytes
 }
 
 func (s *Server) createTopics(ctx context.Context, req *kmsg.CreateTopicsRequest) kmsg.Response {
@@ -64,7 +65,9 @@ func (s *Server) createTopic(ctx context.Context, asked kmsg.CreateTopicsRequest
 		outcome.TopicID = topic.UUID
 	}
 	outcome.NumPartitions, outcome.ReplicationFactor = topic.Partitions(), 1
-	for _, config := range describeTopic(overrides) {
+	settings := describeTopic(overrides)
+	outcome.Configs = slices.Grow(outcome.Configs, len(settings))
+	for _, config := range settings {
 		outcome.Configs = append(outcome.Configs,
 			kmsg.CreateTopicsResponseTopicConfig{Name: config.Name, Value: config.Value, Source: int8(config.Source)})
 	}

@@ -105,7 +105,7 @@ func (s *Server) weighSettings(key resourceKey) (bytes int) {
 	for name, value := range overrides {
 		bytes += weightOf(1, len(name)+len(value))
 	}
-	return 2 * (bytes + weightOf(known, 0))
+	return 2 * (bytes + known*settingBytes)
 }
 
 func (s *Server) describeConfigs(ctx context.Context, req *kmsg.DescribeConfigsRequest) kmsg.Response {
@@ -116,6 +116,7 @@ func (s *Server) describeConfigs(ctx context.Context, req *kmsg.DescribeConfigsR
 		outcome := kmsg.DescribeConfigsResponseResource{ResourceType: key.kind, ResourceName: key.name}
 		settings, err := s.settingsOf(key, finder)
 		outcome.ErrorCode, outcome.ErrorMessage = adminOutcome(err)
+		outcome.Configs = slices.Grow(outcome.Configs, len(settings))
 		for _, setting := range settings {
 			if len(asked.ConfigNames) == 0 || slices.Contains(asked.ConfigNames, setting.Name) {
 				outcome.Configs = append(outcome.Configs, asRequested(setting, req))

@@ -18,6 +18,8 @@ import (
 const (
 	// itemBytes is what is built for a partition, a name or a member: the question, the answer and its encoding, in arrays that have grown.
 	itemBytes = 512
+	// settingBytes is the same for a setting. That is not in the question, and its arrays are made to size.
+	settingBytes = 336
 	// workingRatio is the same for each byte of names and other data.
 	workingRatio = 4
 )
