@@ -38,8 +38,14 @@ var outdatedMutants = []mutant{
 	},
 	{
 		name: "outdated: serve a replica's events at any age", file: "serve/replica/read.go",
-		text:     "!read.HasMaxAge()",
-		with:     "true",
+		text:     "|| !read.HasMaxAge()",
+		with:     "|| true",
 		caughtBy: "TestAReplicaGivesNoEventsWhileItIsOlderThanTheReadAllows",
+	},
+	{
+		name: "outdated: serve a release's events without asking where they went", file: "serve/replica/read.go",
+		text:     "fold.Trace(from, fold.NoOffset, trail)",
+		with:     "fold.Trace(from, read.Offset, trail)",
+		caughtBy: "TestAReleaseGivesNoEventThatTheAdoptingLaneHasDeleted",
 	},
 }

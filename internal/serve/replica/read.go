@@ -120,7 +120,7 @@ func (s *Set) ReadTraced(read *lane.Read, from format.LaneID, maxBytes int, atLe
 	now, view := s.shell.Now(), s.shell.View()
 	var oldest, oldestProved, outdated time.Duration
 	var stuck bool
-	p, found := fold.Trace(from, read.Offset, func(id format.LaneID) (fold.Trail, bool) {
+	trail := func(id format.LaneID) (fold.Trail, bool) {
 		r := s.use(id)
 		stands, age := r.stand(now, view)
 		oldest, oldestProved, stuck = max(oldest, age), max(oldestProved, r.provedAge(now)), stuck || stands.stuck && !stands.current
@@ -128,7 +128,12 @@ func (s *Set) ReadTraced(read *lane.Read, from format.LaneID, maxBytes int, atLe
 		r.want()
 		r.consider()
 		return r.log.Trail(read.Partition)
-	})
+	}
+	// A release can outlast its adoption by any time, and knows nothing of what has been deleted since.
+	p, found := fold.Trace(from, fold.NoOffset, trail)
+	if !found && !read.HasMaxAge() {
+		p, found = fold.Trace(from, read.Offset, trail)
+	}
 	read.Reset()
 	switch read.SetRange(&p.PartitionState); {
 	case !found || read.Offset < p.Start || read.Offset > p.End:
