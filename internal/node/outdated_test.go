@@ -45,6 +45,7 @@ func TestAnOwnerServesNoEventThatASuccessorMayHaveDeleted(t *testing.T) {
 	for name, c := range map[string]struct {
 		policy           string
 		paused, cutOff   time.Duration
+		minLag           time.Duration
 		replaced, served bool
 	}{
 		"paused":                         {policy: "delete", paused: time.Hour, served: true},
@@ -53,6 +54,8 @@ func TestAnOwnerServesNoEventThatASuccessorMayHaveDeleted(t *testing.T) {
 		"compacted":                      {policy: "compact", served: true},
 		"compacted and briefly cut off":  {policy: "compact", cutOff: 2 * time.Second, served: true},
 		"compacted and cut off for long": {policy: "compact", cutOff: 8 * time.Second, replaced: true},
+		// An operator may have lowered the lag through another node.
+		"cut off with a long lag": {policy: "compact", cutOff: 8 * time.Second, minLag: time.Hour, replaced: true},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			ctx, stop := context.WithCancel(t.Context())
@@ -67,6 +70,7 @@ func TestAnOwnerServesNoEventThatASuccessorMayHaveDeleted(t *testing.T) {
 			must(t, elsewhere.Change(ctx, catalog.Create("cards", format.NewNonce(), 1, nil, func(int) int64 { return 0 })))
 			topic := *elsewhere.Snapshot().TopicByName("cards")
 			topic.Settings.Cleaning.On, topic.Settings.Cleaning.MaxLagMillis = c.policy == "compact", 5000
+			topic.Settings.Cleaning.MinLagMillis = c.minLag.Milliseconds()
 			p := format.Partition{Topic: topic.ID}
 
 			n := assembleDeafNode(t, bucket)

@@ -35,15 +35,13 @@ func (c Cleaning) Overdue() time.Duration {
 	return time.Duration(min(c.MaxLagMillis, maxUncleaned.Milliseconds())) * time.Millisecond
 }
 
-// Safe is an age before which no event is cleaned.
+// Safe is an age before which no event is cleaned, even if min.compaction.lag.ms is lowered.
 func (c Cleaning) Safe() time.Duration {
-	return time.Duration(min(c.safeMillis(), maxUncleaned.Milliseconds())) * time.Millisecond
+	return time.Duration(min(liveFor.Milliseconds(), c.MaxLagMillis)) * time.Millisecond
 }
 
-// safeMillis is the age before which none is.
-func (c Cleaning) safeMillis() int64 {
-	return max(c.MinLagMillis, min(liveFor.Milliseconds(), c.MaxLagMillis))
-}
+// safeMillis is the age before which none is under these settings.
+func (c Cleaning) safeMillis() int64 { return max(c.MinLagMillis, c.Safe().Milliseconds()) }
 
 // A Subject is one moment of a compacted partition's committed state.
 type Subject struct {
