@@ -102,7 +102,7 @@ func TestNoReaderIsGivenTheEmptyBatchesThatCoverBillionsOfOffsets(t *testing.T) 
 	withLog(t, func(l *testLane, r *Reader) {
 		const far = 4 * math.MaxInt32
 		l.rebase(0, 2, far)
-		l.wantOffsets(l.firstOffsets(r, 1, l.history.Root(part(0)), 0), 0)
+		l.wantOffsets(l.firstOffsets(r, 1, l.history.Root(part(0)), 0), 0, far-math.MaxInt32+1)
 		l.wantOffsets(l.firstOffsets(r, 1, l.history.Root(part(0)), 3), far-math.MaxInt32+1)
 	})
 }
