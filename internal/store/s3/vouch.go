@@ -17,6 +17,9 @@ const maxDeleteAnswerBytes = 4 << 20
 
 var errNotTheStore = errors.New("something answers in place of the store, such as a proxy's maintenance page")
 
+// errEndless is for a body that ends when its connection does. One that is cut short would be taken for a damaged object.
+var errEndless = errors.New("the answer to a get does not say where it ends: have any proxy pass Content-Length on")
+
 // A vouchingClient lets a success through only if it looks as the store's answer to that call does. The SDK takes any 200
 // for one, and a proxy that has lost the store may give that status to a page of its own. The outcome is then unknown.
 type vouchingClient struct{ aws.HTTPClient }
@@ -67,6 +70,9 @@ func vouchPut(resp *http.Response) error {
 func vouchGet(resp *http.Response) error {
 	if resp.Header.Get("ETag") == "" && resp.Header.Get("Last-Modified") == "" {
 		return fmt.Errorf("%w: the answer to a get has neither ETag nor Last-Modified", errNotTheStore)
+	}
+	if resp.ContentLength < 0 && resp.ProtoMajor == 1 && len(resp.TransferEncoding) == 0 && !resp.Uncompressed {
+		return errEndless
 	}
 	kind := strings.ToLower(resp.Header.Get("Content-Type"))
 	for _, page := range [...]string{"html", "xml", "json"} {
