@@ -174,6 +174,9 @@ func rollUnderLoad(t *testing.T, laneLoad string) {
 	carryOn := func() {
 		t.Helper()
 		m.awaitMetric("driftlog_members 3\n", nodes...)
+		if laneLoad == "--lane-load=0" {
+			m.awaitMetric("driftlog_lanes_owned 1\n", nodes...)
+		}
 		payments.produce(m.ctx, m.Brokers(), int(payments.partitions)) // by a producer that then falls idle
 		for _, node := range nodes {
 			client := admin(t, []string{node.KafkaAddr})

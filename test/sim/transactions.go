@@ -114,8 +114,6 @@ func (w *world) playTransactions() {
 	w.faulty = false
 	w.runFor(max(0, w.faultsOverAt-w.now))
 	w.awaitRecovery()
-	for range maxAddresses { // most of which may have no node
-	}
 	recovered := w.now
 	w.runUntil(commitBound, lookInterval, func() string {
 		if i := slices.IndexFunc(ts.jobs, func(j *job) bool { return j.committedAt < recovered }); i >= 0 {
