@@ -4,6 +4,7 @@ package mutants
 
 import (
 	"encoding/json"
+	"flag"
 	"fmt"
 	"os"
 	"os/exec"
@@ -32,6 +33,19 @@ var (
 	failedSeed = regexp.MustCompile(`seed (\d+), at [^:]+: ([^:\n]+)`)
 )
 
+var since = flag.String("since", "", "try only the mutants of files that differ from this commit's")
+
+func changedFiles(t *testing.T) []string {
+	if *since == "" {
+		return nil
+	}
+	output, err := exec.CommandContext(t.Context(), "git", "-C", root, "diff", "--name-only", "--relative", *since, "--").CombinedOutput()
+	if err != nil {
+		t.Fatalf("git diff: %v\n%s", err, output)
+	}
+	return strings.Fields(string(output))
+}
+
 // TestEveryMutantIsCaught prints the table in docs/testing.md.
 func TestEveryMutantIsCaught(t *testing.T) {
 	var all []mutant
@@ -43,7 +57,11 @@ func TestEveryMutantIsCaught(t *testing.T) {
 	t.Cleanup(func() {
 		fmt.Print("| the mistake | first seed | the simulator says | the first unit test that fails |\n|---|--:|---|---|\n", strings.Join(rows, ""))
 	})
+	changed := changedFiles(t)
 	for i, m := range all {
+		if *since != "" && !slices.Contains(changed, "internal/"+m.file) {
+			continue
+		}
 		t.Run(m.name, func(t *testing.T) {
 			t.Parallel()
 			overlay := m.overlay(t)
@@ -85,6 +103,9 @@ func (m mutant) overlay(t *testing.T) string {
 
 // goTest returns what the tests print. A mutant that does not compile has shown nothing.
 func goTest(t *testing.T, overlay string, args ...string) string {
+	if slices.Contains(args, virtualTests) {
+		args = append([]string{"-tags", "synctests"}, args...)
+	}
 	command := exec.CommandContext(t.Context(), "go", append([]string{"test", "-overlay", overlay, "-vet", "off", "-timeout", "1h"}, args...)...)
 	command.Dir = root
 	output, err := command.CombinedOutput()

@@ -23,6 +23,7 @@ var suites = []suite{
 	{"Unserved", unservedMutants}, {"", outdatedMutants},
 	{"Promises", mutants}, {"Atomic", partMutants}, {"Atomic", transactionMutants}, {"LastValue", compactionMutants}, {"", unsimulatedMutants}, {"", lossMutants},
 	{"", earlyProducerMutants},
+	{"", virtualMutants},
 }
 
 var mutants = []mutant{

@@ -32,7 +32,7 @@ func (m mutant) apply(t *testing.T) (path, mutated string) {
 func (m mutant) firstPackage() string { return cmp.Or(m.likeliest, "./internal/"+path.Dir(m.file)) }
 
 func TestTheTestThatAMutantNamesIsInItsPackage(t *testing.T) {
-	for _, m := range lossMutants {
+	for _, m := range slices.Concat(lossMutants, virtualMutants) {
 		files, _ := filepath.Glob(filepath.Join(root, m.firstPackage(), "*_test.go")) // the pattern is sound
 		if !slices.ContainsFunc(files, func(name string) bool {
 			source, err := os.ReadFile(name)
