@@ -83,6 +83,7 @@ func (n *overloaded) wantCarriedWithin(bound time.Duration) {
 
 // In each case the nodes could carry the load with ease, if it were spread over them.
 func TestOverloadedOwnersGetMoreLanes(t *testing.T) {
+	t.Parallel()
 	// The figures are in what an owner with four cores carries with ease.
 	const owner = (80 << 20) / placement.DefaultLaneLoad
 	for name, c := range map[string]struct {

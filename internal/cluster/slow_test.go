@@ -147,6 +147,7 @@ var (
 )
 
 func TestASlowNodeGivesUpItsWorkUntilItIsSound(t *testing.T) {
+	t.Parallel()
 	for name, c := range map[string]struct {
 		victim int
 		drag
