@@ -32,21 +32,59 @@ build: ## Build ./driftlog, one static binary
 build-chaos: build ## Build ./driftlog-chaos too, the fault rig, which tests the ./driftlog beside it
 	CGO_ENABLED=0 go build -o driftlog-chaos ./test/chaos/driftlog-chaos
 
+# These start the binary and kill, freeze and time it, so they need cores to themselves.
+E2E := ./test/e2e ./examples/ledger
+UNITS = $(filter-out $(E2E:./%=driftlog/%),$(shell go list ./...))
+
+# RUNS repeats the tests in virtual time, no two runs of which are alike.
+RUNS ?= 1
+
 .PHONY: test
-test: ## Run the tests that need only Go
-	go test $(call timeout,10) ./...
+test: test-units test-virtual ## Run the tests of each package, and of whole clusters in virtual time (needs only Go)
 
 .PHONY: race
-race: ## Run the same tests under the race detector (needs a C compiler)
-	go test -race $$(scripts/race-flags) $(call timeout,10) ./...
+race: race-units race-virtual ## Run the same tests under the race detector (needs a C compiler)
+
+.PHONY: test-units race-units
+test-units:
+	@go test $(call timeout,10) $(UNITS)
+
+race-units:
+	@go test -race $$(scripts/race-flags) $(call timeout,10) $(UNITS)
+
+.PHONY: test-virtual race-virtual
+test-virtual: ## Run only the clusters in virtual time, RUNS (1) times
+	go test -tags synctests -count $(RUNS) $(call timeout,10 * $(RUNS)) ./test/virtual
+
+race-virtual:
+	go test -race $$(scripts/race-flags synctests) -count $(RUNS) $(call timeout,10 * $(RUNS)) ./test/virtual
+
+.PHONY: test-e2e
+test-e2e: ## Run the tests of real processes (needs only Go)
+	go test $(call timeout,10) $(E2E)
+
+.PHONY: race-e2e
+race-e2e: ## Run the same tests under the race detector (needs a C compiler)
+	go test -race $$(scripts/race-flags) $(call timeout,10) $(E2E)
+
+# A change is whatever differs from this commit.
+BASE ?= $(shell git merge-base HEAD '@{upstream}' 2>/dev/null || git merge-base HEAD main 2>/dev/null || echo HEAD)
+SIDE_BY_SIDE = --no-print-directory --keep-going --jobs $$((1 + $(CORES) / 8))
+
+# Some unit tests use real sockets and timers, so they end before the targets start that use every core.
+.PHONY: quick
+quick: ## Check a change in about five minutes on 32 cores (needs a C compiler, spin and shellcheck)
+	@$(MAKE) $(SIDE_BY_SIDE) race-units test-units
+	@$(MAKE) $(SIDE_BY_SIDE) mutants SINCE=$(BASE) spec check race-virtual sim SEEDS=1000 test-zombies test-virtual
 
 .PHONY: check
-check: ## Check formatting, vet, staticcheck and that go.mod is tidy
+check: ## Check formatting, vet, staticcheck, shellcheck and that go.mod is tidy (needs shellcheck)
 	@unformatted=$$(git ls-files -z '*.go' | xargs -0 gofmt -l); \
 		[ -z "$$unformatted" ] || { echo "run gofmt -w on:" $$unformatted; exit 1; }
 	go vet -tags '$(TAGS)' ./...
 	go run $(STATICCHECK) -tags '$(TAGS)' ./...
 	go mod tidy -diff
+	git grep -nE '^#!.*[/ ](ba)?sh$$' | awk -F : '$$2 == 1 { print $$1 }' | xargs shellcheck
 	cd test/clients/drivers/go && go vet . && go run $(STATICCHECK) . && go mod tidy -diff
 
 .PHONY: fuzz
@@ -107,8 +145,8 @@ sim-trace: ## Write all that happens in SEED to .cache/sim.trace
 	go test ./test/sim -count 1 -run $(SIM_TEST) -args -first $(SEED) -trace $(abspath .cache/sim.trace)
 
 .PHONY: mutants
-mutants: ## Break one rule at a time in the real code, and show which tests catch it
-	go test ./test/mutants -tags mutants -count 1 -v -timeout 3h
+mutants: ## Break one rule at a time in the real code, and show which tests catch it; with SINCE=commit, only in files changed since
+	go test ./test/mutants -tags mutants -count 1 -v -timeout 3h -since '$(SINCE)'
 
 # With no package named, go test also shows what passing tests print, which is their expected failures.
 .PHONY: test-clients
