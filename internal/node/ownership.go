@@ -2,7 +2,6 @@ package node
 
 import (
 	"context"
-	"errors"
 	"maps"
 	"sync"
 	"time"
@@ -117,14 +116,14 @@ func (t *ownership) send(v *routing.View) error {
 	return err
 }
 
-// move takes one side's steps of moves, and pauses after one that has failed.
+// move takes one side's steps of moves, and pauses after one that has failed. Even a failed step may make a new view.
 func (n *Node) move(ctx context.Context, l *laneio.Lane, side string, step func(*routing.View) error) {
 	watch := n.lanes.Metrics.Watch(side, n.logger.With("lane", l.ID))
 	defer watch.Close()
 	n.watch(ctx, func(v *routing.View) {
 		for {
 			err := watch.Round(func() error { return step(v) })
-			if err == nil || errors.Is(err, lane.ErrNotOwner) || !sleep(ctx, store.RetrySoon) {
+			if err == nil || !sleep(ctx, store.RetrySoon) {
 				return
 			}
 			v = n.cluster.View()

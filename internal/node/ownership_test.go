@@ -12,6 +12,7 @@ import (
 	"driftlog/internal/format"
 	"driftlog/internal/log/fold"
 	"driftlog/internal/log/lane"
+	"driftlog/internal/log/laneio"
 	"driftlog/internal/store"
 	"driftlog/internal/store/driver"
 )
@@ -88,5 +89,24 @@ func must(t *testing.T, err error) {
 	t.Helper()
 	if err != nil {
 		t.Fatal(err)
+	}
+}
+
+// A release that is refused changes the view, so a new view alone must not start the next.
+func TestAMoveThatTheLaneRefusesIsNotRepeatedAtOnce(t *testing.T) {
+	n := assembleDeafNode(t, driver.NewMemory())
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	var tries []time.Time
+	n.move(ctx, new(laneio.Lane), "release", func(*routing.View) error {
+		if tries = append(tries, time.Now()); len(tries) > 1 {
+			cancel()
+			return nil
+		}
+		n.cluster.Changed.Raise()
+		return lane.ErrNotOwner
+	})
+	if gap := tries[1].Sub(tries[0]); gap < store.RetrySoon {
+		t.Errorf("it was tried again after %v", gap)
 	}
 }
