@@ -45,17 +45,19 @@ test: test-units test-virtual ## Run the tests of each package, and of whole clu
 .PHONY: race
 race: race-units race-virtual ## Run the same tests under the race detector (needs a C compiler)
 
-.PHONY: test-units race-units
+.PHONY: test-units
 test-units:
 	@go test $(call timeout,10) $(UNITS)
 
+.PHONY: race-units
 race-units:
 	@go test -race $$(scripts/race-flags) $(call timeout,10) $(UNITS)
 
-.PHONY: test-virtual race-virtual
+.PHONY: test-virtual
 test-virtual: ## Run only the clusters in virtual time, RUNS (1) times
 	go test -tags synctests -count $(RUNS) $(call timeout,10 * $(RUNS)) ./test/virtual
 
+.PHONY: race-virtual
 race-virtual:
 	go test -race $$(scripts/race-flags synctests) -count $(RUNS) $(call timeout,10 * $(RUNS)) ./test/virtual
 

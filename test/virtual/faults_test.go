@@ -37,6 +37,14 @@ var faults = map[string]func(c *virtual.Cluster, owner *virtual.Node){
 		virtual.For(5*time.Second, clients, peers)
 		n.Restart().AwaitReady()
 	},
+	"kill-two": func(c *virtual.Cluster, n *virtual.Node) {
+		n.Kill()
+		other := c.Nodes()[0]
+		other.Kill()
+		time.Sleep(3 * time.Second)
+		n.Restart()
+		other.Restart().AwaitReady()
+	},
 	"kill-all": func(c *virtual.Cluster, _ *virtual.Node) {
 		nodes := c.Nodes()
 		c.KillAll()

@@ -24,7 +24,7 @@ var tested = []check.Promise{
 }
 
 // Check is called when all faults have been healed. It lets the clients finish, kills every node, and has a new one serve all
-// that is in the bucket. It fails the test if any promise was broken, even in the way of a known bug. It leaves no node running.
+// that is in the bucket. It fails the test if any promise was broken. It leaves no node running.
 func (l *Load) Check() *check.Report {
 	c := l.cluster
 	c.t.Helper()

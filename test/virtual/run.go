@@ -84,7 +84,7 @@ func runInChild(t *testing.T) {
 
 // watchClock runs in real time.
 func watchClock(t *testing.T, beats *atomic.Int64) {
-	const patience = 120 // looks, a second apart: they are counted, so that a process that is held back is not blamed
+	const patience = 60 // looks, a second apart: they are counted, so that a process that is held back is not blamed
 	for still := 0; sleep(t.Context(), time.Second); still++ {
 		if beats.Swap(0) > 0 {
 			still = 0

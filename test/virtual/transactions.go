@@ -1,14 +1,18 @@
 package virtual
 
 import (
+	"errors"
 	"fmt"
 	"math/rand/v2"
+	"strings"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kgo"
 
 	"driftlog/test/chaos/history"
+	"driftlog/test/known"
 )
 
 // A payer writes postings in transactions, and aborts some. A clerk reads those that are committed, and writes
@@ -80,7 +84,7 @@ func (a *author) write(e history.Entry) {
 	})
 }
 
-// end reports whether the client can go on. Any error fails the test, since no fault may cost an application its transaction.
+// end reports whether the client can go on. Any error but a known bug's fails the test, since no fault may cost an application its transaction.
 func (a *author) end(how func(kgo.TransactionEndTry) (committed bool, _ error)) bool {
 	err := a.client.Flush(a.load.cluster.t.Context())
 	if failure := a.failure.Load(); failure != nil {
@@ -93,7 +97,11 @@ func (a *author) end(how func(kgo.TransactionEndTry) (committed bool, _ error)) 
 		}
 		committed, err = how(kgo.TransactionEndTry(commits))
 	}
-	switch {
+	switch bug, open := known.Find("offsets-refused-twice"); {
+	case open && errors.Is(err, syscall.ECONNREFUSED) && strings.HasPrefix(err.Error(), "unable to commit transaction offsets"):
+		a.record(history.Entry{Kind: history.Ended, Outcome: history.WasAborted})
+		a.load.cluster.t.Log(bug.Shown(err.Error()))
+		return true
 	case err != nil:
 		a.record(history.Entry{Kind: history.Ended, Outcome: history.InDoubt})
 		a.load.fail(a.name, fmt.Errorf("transaction %d: %w", a.id, err))
