@@ -50,6 +50,21 @@ The last two columns are from a run of `.ci/run` on 32 cores, which took 22:42. 
 
 Two cores would need about three hours, by these sums. The limit on a whole package's tests grows as cores get fewer than twelve, since fewer tests then run at once. No test's own limit does.
 
+## A check for every change
+
+A verdict took half an hour, and `make test` took 264 s in a fresh clone. `test/e2e` set that length: alone, on eight cores of a busy machine, it took 288 s and about 990 core-seconds.
+It and the ledger example, which also kills processes, now have `make test-e2e` and `make race-e2e`. In CI those keep the twelve cores that they shared with all other packages before.
+
+The next longest package was `internal/cluster`, at 96 s on six cores that it shared with the rest. Two of its tests had parallel cases but were not parallel themselves, so all others waited 46 s for them.
+With that mended, and with the collector set as in the simulator, the package took 26 s alone on eight cores. The two changes were not timed apart, and some of the gain is the quieter cores.
+Next come `kafka/api` at 49 s and `log/archive` at 32 s. They were left as they are: some of the first one's tests measure the process's heap, so they cannot run side by side.
+
+`make quick` runs what needs no idle machine, with [clusters in virtual time](virtual-time.md) in place of processes. Its 1,000 seeds are a tenth of the simulator's.
+It runs the mutants of the files that differ from the upstream branch. A change that only weakens a test is left to the full `make mutants`.
+
+Splitting two targets into four costs `.ci/run` a little. A model of its scheduler, with estimated lengths that varied by a fifth, gave 31.6 minutes for the old list,
+32.1 for the new one with the longest first, and 31.9 for the best order that a search found with the same cores, which is the one in use. The cores are nearly always taken, so no order gains much.
+
 ## Mutants
 
 Mutants ran one at a time, and each built and ran all the unit tests of seven packages, of which two take 20 s on one core. The verdict needs only one test that fails.
@@ -81,4 +96,4 @@ The four were not looked into further. Once fresh ranges pass as a rule, `sim-fr
 ## The cluster's tests under the race detector
 
 `internal/cluster` took up to 409 of its 600 s. About half of its 300 core-seconds went on tests that ran in a row, on cores that the other packages kept full. None of those took over 16 s on three cores.
-The 16 longest now run side by side with the others that already did, and only four at once, so that they do not starve other packages' tests that have deadlines.
+The 16 longest now run side by side with the others that already did, and only on four cores or a third of them, so that they do not starve other packages' tests that have deadlines.

@@ -72,7 +72,7 @@ func runInChild(t *testing.T) {
 		args = append(args, "-test.timeout", (time.Until(deadline) * 9 / 10).String()) // its stacks are the ones that matter
 	}
 	child := exec.Command(os.Args[0], args...)
-	// Nodes size some queues by this. More threads only make a run slower, since all must rest before each step of the clock.
+	// Nodes size some queues by GOMAXPROCS, so it is the same on every machine.
 	child.Env = append(os.Environ(), childVariable+"="+t.Name(), "GOMAXPROCS=1")
 	output, err := child.CombinedOutput()
 	if t.Output().Write(output); err != nil {
