@@ -6,7 +6,6 @@ package api
 import (
 	"cmp"
 	"context"
-	"maps"
 	"net"
 	"slices"
 	"strconv"
@@ -147,8 +146,11 @@ func (s *Server) settingsOf(key resourceKey, finder *topicFinder) ([]describedSe
 	return describeTopic(topic.Overrides), nil
 }
 
+// topicDefaults are shared, since one answer can describe thousands of topics.
+var topicDefaults = describeSettings(catalog.KnownSettings, nil, kmsg.ConfigSourceDefaultConfig)
+
 func describeTopic(overrides map[string]string) []describedSetting {
-	return describeSettings(catalog.KnownSettings, overrides, kmsg.ConfigSourceDynamicTopicConfig)
+	return withOverrides(topicDefaults, overrides, kmsg.ConfigSourceDynamicTopicConfig)
 }
 
 // describeBroker takes an id. With none it gives only what has been set for the cluster, as Kafka does.
@@ -201,16 +203,25 @@ func describeFixed(known []fixedSetting, flags map[string]string) []describedSet
 
 // describeSettings lists the known settings, and any other overrides, by name.
 func describeSettings[Of any](known []catalog.Setting[Of], overrides map[string]string, source kmsg.ConfigSource) []describedSetting {
-	byName := make(map[string]describedSetting)
+	var defaults []describedSetting
 	for _, setting := range known {
-		byName[setting.Name] = withValue(describedSetting{Documentation: &setting.Doc}, setting.Name, setting.Default, kmsg.ConfigSourceDefaultConfig)
+		defaults = append(defaults, withValue(describedSetting{Documentation: &setting.Doc}, setting.Name, setting.Default, kmsg.ConfigSourceDefaultConfig))
 	}
+	slices.SortFunc(defaults, func(a, b describedSetting) int { return compareName(a, b.Name) })
+	return withOverrides(defaults, overrides, source)
+}
+
+func compareName(setting describedSetting, name string) int { return strings.Compare(setting.Name, name) }
+
+// withOverrides takes settings in the order of their names, and leaves them as they are.
+func withOverrides(defaults []describedSetting, overrides map[string]string, source kmsg.ConfigSource) []describedSetting {
+	settings := slices.Clone(defaults)
 	for name, value := range overrides {
-		byName[name] = withValue(byName[name], name, value, source)
-	}
-	var settings []describedSetting
-	for _, name := range slices.Sorted(maps.Keys(byName)) {
-		settings = append(settings, byName[name])
+		i, found := slices.BinarySearchFunc(settings, name, compareName)
+		if !found {
+			settings = slices.Insert(settings, i, describedSetting{})
+		}
+		settings[i] = withValue(settings[i], name, value, source)
 	}
 	return settings
 }
@@ -226,7 +237,7 @@ func withValue(setting describedSetting, name, value string, source kmsg.ConfigS
 	} else if value == "true" || value == "false" {
 		setting.ConfigType = kmsg.ConfigTypeBoolean
 	}
-	setting.ConfigSynonyms = slices.Insert(setting.ConfigSynonyms, 0,
+	setting.ConfigSynonyms = slices.Insert(slices.Clip(setting.ConfigSynonyms), 0,
 		kmsg.DescribeConfigsResponseResourceConfigConfigSynonym{Name: name, Value: &value, Source: source})
 	return setting
 }
