@@ -1,9 +1,11 @@
 package lane
 
 import (
+	"errors"
 	"testing"
 
 	"driftlog/internal/format"
+	"driftlog/test/known"
 )
 
 // cuts are the ways in which the log loses its producers' batches before an offset.
@@ -94,5 +96,29 @@ func TestACleanedLogStandsInForALostSpillOnlyIfItHasTheProducersLastBatch(t *tes
 			s.wantOffset(next, 103)
 		}
 		s.wantError(owner.finish(owner.send(10, 0, 0, 1)), nil) // as a producer that has been restarted
+	}
+}
+
+func TestAnIdleProducerGoesOnThoughItsSpillIsUnserved(t *testing.T) {
+	s := newStage(t)
+	owner := s.spilledAfter(3)
+	s.must(owner.keep(cuts["trimmed"](3)))
+	s.unserved = format.SpillsPrefix
+	if next := owner.finish(owner.repeat(3)); errors.Is(next.Err, ErrUnrecalled) {
+		known.Shows(t, "unserved-spill", "its next batch got %v", next.Err)
+	} else {
+		s.wantOffset(next, 103)
+	}
+}
+
+func TestARetryOfAnExpiredBatchIsNotStoredAgainThoughItsSpillIsLost(t *testing.T) {
+	s := newStage(t)
+	owner := s.spilledAfter(3)
+	s.must(owner.keep(cuts["trimmed"](3)))
+	s.must(s.bucket.Delete(t.Context(), s.keys(format.SpillsPrefix)))
+	if retry := owner.finish(owner.repeat(0)); retry.Err == nil && retry.Offset == 103 {
+		known.Shows(t, "lost-spill", "the batch at offset 0 was stored again at %d", retry.Offset)
+	} else if retry.Err == nil {
+		s.wantOffset(retry, 0)
 	}
 }
