@@ -211,7 +211,9 @@ func describeSettings[Of any](known []catalog.Setting[Of], overrides map[string]
 	return withOverrides(defaults, overrides, source)
 }
 
-func compareName(setting describedSetting, name string) int { return strings.Compare(setting.Name, name) }
+func compareName(setting describedSetting, name string) int {
+	return strings.Compare(setting.Name, name)
+}
 
 // withOverrides takes settings in the order of their names, and leaves them as they are.
 func withOverrides(defaults []describedSetting, overrides map[string]string, source kmsg.ConfigSource) []describedSetting {
