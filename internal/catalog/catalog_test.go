@@ -178,7 +178,7 @@ func TestNoProducerIDIsGivenTwice(t *testing.T) {
 		ids := NewProducerIDs(client)
 		for range 50 {
 			askers.Go(func() {
-				id, err := ids.New(t.Context())
+				id, err := ids.NewProducerID(t.Context())
 				if _, twice := seen.LoadOrStore(id, true); err != nil || twice {
 					t.Errorf("id %d: %v", id, err)
 				}

@@ -33,8 +33,8 @@ func NewProducerIDs(client store.Client) *ProducerIDs {
 	return p
 }
 
-// New returns an id that was never given out before.
-func (p *ProducerIDs) New(ctx context.Context) (int64, error) {
+// NewProducerID returns an id that was never given out before.
+func (p *ProducerIDs) NewProducerID(ctx context.Context) (int64, error) {
 	id := new(int64)
 	if err := p.rounds.join(ctx, id); err != nil {
 		return -1, err

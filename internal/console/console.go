@@ -41,7 +41,7 @@ const (
 var files embed.FS
 
 type console struct {
-	node     *node.Node
+	node     node.Source
 	surveys  singleflight.Group
 	latest   atomic.Pointer[survey]
 	browsing chan struct{}
@@ -49,7 +49,7 @@ type console struct {
 }
 
 // New is for [node.Config.Console].
-func New(n *node.Node) http.Handler {
+func New(n node.Source) http.Handler {
 	c := &console{node: n, browsing: make(chan struct{}, maxBrowsing)}
 	c.latest.Store(&survey{})
 	page, _ := fs.Sub(files, "page")
@@ -106,7 +106,7 @@ func (c *console) events(w http.ResponseWriter, r *http.Request) {
 		http.Error(w, visitor.Principal()+" needs Read on this topic", http.StatusForbidden)
 		return
 	}
-	topic := c.node.TopicByName(name)
+	topic := c.node.Catalog().TopicByName(name)
 	index, err := strconv.ParseInt(r.URL.Query().Get("partition"), 10, 32)
 	if topic == nil || err != nil || index < 0 || index >= int64(topic.Partitions()) {
 		http.Error(w, "there is no such partition", http.StatusNotFound)

@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"log/slog"
 	"slices"
 	"sync"
 	"time"
@@ -10,23 +11,31 @@ import (
 	"driftlog/internal/cluster/mesh"
 	"driftlog/internal/cluster/routing"
 	"driftlog/internal/format"
+	"driftlog/internal/serve/replica"
 	"driftlog/internal/timing"
 )
 
-// borrowImages spares a node that comes late to a stale lane all the slots since its last checkpoint.
+// Images passes the images of stale lanes between the nodes' replicas.
+type Images struct {
+	Cluster  *cluster.Cluster
+	Replicas *replica.Replicas
+	Logger   *slog.Logger
+}
+
+// Run spares a node that comes late to a stale lane all the slots since its last checkpoint.
 // It asks again when there may be a new lender.
-func (n *Node) borrowImages(ctx context.Context) {
-	for n.await(ctx, func(v *routing.View) bool { return len(v.Stale) > 0 }) && ctx.Err() == nil {
-		asked := n.View()
+func (im *Images) Run(ctx context.Context) {
+	for im.Cluster.Await(ctx, func(v *routing.View) bool { return len(v.Stale) > 0 }) && ctx.Err() == nil {
+		asked := im.Cluster.View()
 		var borrowing sync.WaitGroup
 		for _, id := range asked.Stale {
-			if age := n.replicas.Age(id); age > cluster.BorrowAfter {
-				borrowing.Go(func() { n.borrowImage(ctx, asked.Lenders(id), imageWanted{id, age / 2}) })
+			if age := im.Replicas.Age(id); age > cluster.BorrowAfter {
+				borrowing.Go(func() { im.borrowImage(ctx, asked.Lenders(id), imageWanted{id, age / 2}) })
 			}
 		}
 		borrowing.Wait()
 		pause, cancel := context.WithTimeout(ctx, cluster.KeepUpInterval)
-		n.await(pause, func(v *routing.View) bool {
+		im.Cluster.Await(pause, func(v *routing.View) bool {
 			return len(v.Nodes) != len(asked.Nodes) || !slices.Equal(v.Stale, asked.Stale)
 		})
 		cancel()
@@ -38,23 +47,24 @@ type imageWanted struct {
 	MaxAge time.Duration
 }
 
-func (n *Node) borrowImage(ctx context.Context, lenders []*format.Statement, wanted imageWanted) {
+func (im *Images) borrowImage(ctx context.Context, lenders []*format.Statement, wanted imageWanted) {
 	for _, lender := range lenders {
 		asking, cancel := context.WithTimeout(ctx, timing.PeerAnswer)
-		lent, err := ask(asking, n, lender, mesh.Image, n.lendImage, wanted)
+		lent, err := cluster.Ask(asking, im.Cluster, lender, mesh.Image, im.Lend, wanted)
 		if cancel(); err == nil && len(lent) == 0 {
 			continue
 		} else if err == nil {
-			err = n.replicas.Borrow(wanted.Lane, lent)
+			err = im.Replicas.Borrow(wanted.Lane, lent)
 		}
 		if err == nil {
-			n.logger.Info("borrowed the image of a lane that has no recent checkpoint", "lane", wanted.Lane, "from", lender.Broker, "bytes", len(lent))
+			im.Logger.Info("borrowed the image of a lane that has no recent checkpoint", "lane", wanted.Lane, "from", lender.Broker, "bytes", len(lent))
 			return
 		}
-		n.logger.Debug("cannot borrow a lane's image", "lane", wanted.Lane, "from", lender.Broker, "err", err)
+		im.Logger.Debug("cannot borrow a lane's image", "lane", wanted.Lane, "from", lender.Broker, "err", err)
 	}
 }
 
-func (n *Node) lendImage(_ context.Context, wanted imageWanted) ([]byte, error) {
-	return n.replicas.Lend(wanted.Lane, wanted.MaxAge), nil
+// Lend answers [mesh.Image].
+func (im *Images) Lend(_ context.Context, wanted imageWanted) ([]byte, error) {
+	return im.Replicas.Lend(wanted.Lane, wanted.MaxAge), nil
 }

@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"driftlog/internal/batch"
+	"driftlog/internal/cluster"
 	"driftlog/internal/cluster/mesh"
 	"driftlog/internal/format"
 	"driftlog/internal/log/lane"
@@ -41,25 +42,26 @@ type Page struct {
 }
 
 // Browse reads a page from whichever node owns the partition.
-func (n *Node) Browse(ctx context.Context, seek Seek) (Page, error) {
-	if n.InDoubt() {
-		return Page{}, errInDoubt
+func (m *Monitor) Browse(ctx context.Context, seek Seek) (Page, error) {
+	if m.InDoubt() {
+		return Page{}, ErrInDoubt
 	}
-	owner, _ := n.View().Leader(seek.Partition)
+	owner, _ := m.Cluster.View().Leader(seek.Partition)
 	if owner == nil {
 		return Page{}, errNoOwner
 	}
-	return ask(ctx, n, owner, mesh.Browse, n.browse, seek)
+	return cluster.Ask(ctx, m.Cluster, owner, mesh.Browse, m.BrowseHere, seek)
 }
 
-func (n *Node) browse(ctx context.Context, seek Seek) (Page, error) {
-	if n.reads.Owner(seek.Partition) == nil {
+// BrowseHere answers [mesh.Browse].
+func (m *Monitor) BrowseHere(ctx context.Context, seek Seek) (Page, error) {
+	if m.Reads.Owner(seek.Partition) == nil {
 		return Page{}, errNoOwner
 	}
-	page, err := n.locate(ctx, seek)
+	page, err := m.locate(ctx, seek)
 	for next := page.From; err == nil && next < page.End && len(page.Events) < PageEvents; {
 		reads := []lane.Read{{Partition: seek.Partition, LeaderEpoch: lane.AnyLeaderEpoch, Offset: next, MaxBytes: pageReadBytes, Consumer: browser, Committed: next < page.Stable}}
-		r, changed := &reads[0], n.reads.Read(ctx, reads, pageReadBytes)
+		r, changed := &reads[0], m.Reads.Read(ctx, reads, pageReadBytes)
 		earlier := len(page.Events)
 		for _, data := range r.Batches {
 			page.Events = batch.Previews(page.Events, data, next, PageEvents, previewBytes)
@@ -95,7 +97,7 @@ func settle(events []batch.Preview, aborts []format.Abort) {
 }
 
 // locate returns a page that has no events yet.
-func (n *Node) locate(ctx context.Context, seek Seek) (Page, error) {
+func (m *Monitor) locate(ctx context.Context, seek Seek) (Page, error) {
 	question := func(q lane.Question) lane.Lookup {
 		return lane.Lookup{Partition: seek.Partition, LeaderEpoch: lane.AnyLeaderEpoch, Question: q}
 	}
@@ -107,7 +109,7 @@ func (n *Node) locate(ctx context.Context, seek Seek) (Page, error) {
 	} else {
 		lookups = lookups[:3]
 	}
-	n.reads.Lookup(ctx, lookups)
+	m.Reads.Lookup(ctx, lookups)
 	from := seek.Offset
 	switch {
 	case seek.Millis != nil && timed.Offset < 0:

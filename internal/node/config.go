@@ -30,7 +30,7 @@ type Config struct {
 	// HTTP is off if empty.
 	HTTP string
 	// Console makes the pages that are served there, if there are to be any.
-	Console     func(*Node) http.Handler
+	Console     func(Source) http.Handler
 	Profiling   bool
 	Zone        string
 	MemoryBytes int64

@@ -11,7 +11,6 @@ import (
 	"driftlog/internal/coordinator/group"
 	"driftlog/internal/coordinator/transaction"
 	"driftlog/internal/format"
-	"driftlog/internal/kafka/wire"
 	"driftlog/internal/serve/forward"
 )
 
@@ -22,9 +21,9 @@ const deputyService mesh.Service = "driftlog-deputy"
 func (n *Node) assembleTenants() {
 	n.deputy = deputy.NewRouter(deputy.Config{
 		Self:         n.self.ID,
-		Serves:       func() bool { return forward.ViewRoutes{View: n.View()}.Forwards() },
+		Serves:       func() bool { return forward.ViewRoutes{View: n.cluster.View()}.Forwards() },
 		Open:         n.shards.IsOpen,
-		Owner:        func(shard format.Shard) *format.Statement { return n.View().ShardOwner(shard) },
+		Owner:        func(shard format.Shard) *format.Statement { return n.cluster.View().ShardOwner(shard) },
 		CatalogSlots: func() int64 { return n.catalog.Snapshot().Slots() },
 		Dial: func(ctx context.Context, owner *format.Statement) (net.Conn, error) {
 			return n.cluster.Mesh.Call(ctx, owner, deputyService)
@@ -34,7 +33,7 @@ func (n *Node) assembleTenants() {
 	})
 	n.courier = n.newCourier()
 	n.groups = group.NewCoordinator(n.shards, group.Config{
-		Topics: n, Behind: n.behindItsLanes, StoreLatency: n.storeLatency, Deputy: n.deputy, Lists: n.listsShard, Send: n.courier.Send,
+		Topics: &n.topics, Behind: n.metadata.BehindItsLanes, StoreLatency: n.storeLatency, Deputy: n.deputy, Lists: n.listsShard, Send: n.courier.Send,
 	})
 	n.transactions = n.newTransactions()
 }
@@ -64,7 +63,7 @@ func (n *Node) passRequests(ctx context.Context) { n.deputy.Run(ctx, &n.cluster.
 
 func (n *Node) deputyServer() *deputy.Server {
 	return &deputy.Server{Tenant: n.takePassed, Memory: n.chargeRequest, Pauses: n.pauses, Vouched: func(principal, host string) *auth.Session {
-		if n.Behind() {
+		if n.metadata.Behind() {
 			return nil
 		}
 		return n.guard.Vouched(principal, host)
@@ -82,44 +81,9 @@ func (n *Node) chargeRequest(bytes int) (release func()) {
 // listsShard reports whether a shard is in this node's ListGroups and ListTransactions. Clients add up all the
 // nodes' lists, and may be unable to ask an owner that has a deputy.
 func (n *Node) listsShard(shard format.Shard) bool {
-	view := n.View()
+	view := n.cluster.View()
 	if named := view.Coordinator(shard); named != view.ShardOwner(shard) {
 		return named.ID == n.self.ID
 	}
 	return n.shards.IsOpen(shard)
-}
-
-// Coordinator implements [api.Coordinators].
-//
-// A stock consumer that is sent to a frozen coordinator waits 30 s there, which is most of its session, and the view names a
-// node for about a second after it has frozen. So a node has to answer before it is named. If it is silent the
-// client waits for the next, since one that had to ask again might ask the frozen node. See journal/sessions.md.
-func (n *Node) Coordinator(ctx context.Context, group string) (wire.Broker, bool) {
-	// A group may come before any topic, and so before any lane.
-	if n.catalog.Snapshot().Slots() == 0 && n.change(ctx, nil, false) != nil {
-		return wire.Broker{}, false
-	}
-	shard := format.ShardOf(group)
-	named := func() *format.Statement { return n.View().Coordinator(shard) }
-	if named() != nil {
-		n.deputy.AwaitAwake(ctx, named)
-	}
-	if named := named(); named != nil {
-		return broker(named), true
-	}
-	// franz-go gives up its session if "none is available" follows a failure to dial, as it does after a node's death.
-	return n.Self(), true
-}
-
-// Home implements [api.Coordinators].
-func (n *Node) Home(group string) (_ wire.Broker, direct bool) {
-	view, shard := n.View(), format.ShardOf(group)
-	switch owner := view.ShardOwner(shard); {
-	case n.shards.IsOpen(shard):
-		return n.Self(), false
-	case owner == nil:
-		return wire.Broker{ID: -1}, false
-	default:
-		return broker(owner), owner.ID != n.self.ID && view.Coordinator(shard) == owner
-	}
 }

@@ -9,9 +9,12 @@ import (
 	"time"
 
 	"driftlog/internal/catalog"
+	"driftlog/internal/cluster"
 	"driftlog/internal/cluster/mesh"
 	"driftlog/internal/format"
+	"driftlog/internal/sleep"
 	"driftlog/internal/store"
+	"driftlog/internal/timing"
 )
 
 // A node goes by its copy of the users and ACLs, or by its belief that the cluster has none, only for so long after
@@ -19,42 +22,47 @@ import (
 
 const (
 	// confirmAfter is the age that shows the usual reads to be late, or to take over a second.
-	confirmAfter = 2 * pollInterval
+	confirmAfter = 2 * timing.Poll
 	// confirmInterval is how often a node whose usual reads of the catalog are late begins another.
 	confirmInterval = time.Second
 	// policyLife outlasts the patience for one read, so a store that is only slow leaves no node in doubt.
-	policyLife = store.Patience + pollInterval
+	policyLife = store.Patience + timing.Poll
 )
 
-var errInDoubt = errors.New("this node has not been able to read the catalog lately, so its users and ACLs may be out of date")
+var ErrInDoubt = errors.New("this node has not been able to read the catalog lately, so its users and ACLs may be out of date")
 
 // InDoubt implements [api.Access].
-func (n *Node) InDoubt() bool { return n.catalogAge() > policyLife || !n.admitted.Load() }
+func (t *Tracker) InDoubt() bool { return t.catalogAge() > policyLife || !t.admitted.Load() }
 
-func (n *Node) catalogAge() time.Duration { return n.now() - time.Duration(n.confirmedAt.Load()) }
+func (t *Tracker) catalogAge() time.Duration { return t.now() - time.Duration(t.confirmedAt.Load()) }
 
 // confirm notes that the node has all that was in the catalog at a moment.
-func (n *Node) confirm(asOf time.Duration) {
-	n.checkAdmission() // whoever brought the newest slot may not have got so far
+func (t *Tracker) confirm(asOf time.Duration) {
+	t.CheckAdmission() // whoever brought the newest slot may not have got so far
 	for {
-		last := n.confirmedAt.Load()
-		if int64(asOf) <= last || n.confirmedAt.CompareAndSwap(last, int64(asOf)) {
+		last := t.confirmedAt.Load()
+		if int64(asOf) <= last || t.confirmedAt.CompareAndSwap(last, int64(asOf)) {
 			return
 		}
 	}
 }
 
-// dispelDoubt does nothing while followCatalog gets its answers. Its reads overlap, so the catalog's age stays near the time that one takes.
-func (n *Node) dispelDoubt(ctx context.Context, sources ...catalog.Source) {
+// DispelDoubt looks for the catalog's end, in the store and through peers, whenever the usual reads are late.
+func (t *Tracker) DispelDoubt(ctx context.Context) {
+	t.dispelDoubt(ctx, t.Catalog.ReadSlot, t.readSlotAtPeer)
+}
+
+// dispelDoubt does nothing while Follow gets its answers. Its reads overlap, so the catalog's age stays near the time that one takes.
+func (t *Tracker) dispelDoubt(ctx context.Context, sources ...catalog.Source) {
 	var reads sync.WaitGroup
 	defer reads.Wait()
-	for doubted := false; sleep(ctx, confirmInterval); {
-		age := n.catalogAge()
+	for doubted := false; sleep.For(ctx, confirmInterval); {
+		age := t.catalogAge()
 		if was := doubted; was != (age > policyLife) {
 			if doubted = !was; doubted {
-				n.logger.Warn("refusing clients until the catalog can be read", "err", errInDoubt)
+				t.Logger.Warn("refusing clients until the catalog can be read", "err", ErrInDoubt)
 			} else {
-				n.logger.Info("the users and ACLs are recent again")
+				t.Logger.Info("the users and ACLs are recent again")
 			}
 		}
 		if age < confirmAfter {
@@ -64,8 +72,8 @@ func (n *Node) dispelDoubt(ctx context.Context, sources ...catalog.Source) {
 			reads.Go(func() {
 				ctx, cancel := context.WithTimeout(ctx, policyLife)
 				defer cancel()
-				if asOf, err := n.catalog.Confirm(ctx, source, n.now); err == nil { // followCatalog reports failures
-					n.confirm(asOf)
+				if asOf, err := t.Catalog.Confirm(ctx, source, t.now); err == nil { // Follow reports failures
+					t.confirm(asOf)
 				}
 			})
 		}
@@ -73,10 +81,10 @@ func (n *Node) dispelDoubt(ctx context.Context, sources ...catalog.Source) {
 }
 
 // readSlotAtPeer is a [catalog.Source]. The peer asks the store, so nodes that are cut off together cannot vouch for each other.
-func (n *Node) readSlotAtPeer(ctx context.Context, slot int64) ([]byte, error) {
-	peers := slices.DeleteFunc(slices.Clone(n.View().Nodes), func(m *format.Statement) bool { return m.ID == n.self.ID || m.Condition != format.Ready })
+func (t *Tracker) readSlotAtPeer(ctx context.Context, slot int64) ([]byte, error) {
+	peers := slices.DeleteFunc(slices.Clone(t.Cluster.View().Nodes), func(m *format.Statement) bool { return m.ID == t.Self || m.Condition != format.Ready })
 	if len(peers) == 0 {
 		return nil, errors.New("no peer is ready")
 	}
-	return ask(ctx, n, peers[rand.IntN(len(peers))], mesh.CatalogSlot, n.catalog.ReadSlot, slot)
+	return cluster.Ask(ctx, t.Cluster, peers[rand.IntN(len(peers))], mesh.CatalogSlot, t.Catalog.ReadSlot, slot)
 }

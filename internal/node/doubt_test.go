@@ -9,26 +9,27 @@ import (
 	"time"
 
 	"driftlog/internal/catalog"
+	"driftlog/internal/sleep"
 	"driftlog/internal/timing"
 )
 
 func TestOnlyACatalogThatCannotBeReadLeavesANodeInDoubt(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		n := &Node{logger: slog.New(slog.DiscardHandler), began: time.Now(), catalog: catalog.New(nil, nil, func() {})}
-		n.admitted.Store(true)
+		tracker := &Tracker{Logger: slog.New(slog.DiscardHandler), Began: time.Now(), Catalog: catalog.New(nil, nil, func() {})}
+		tracker.admitted.Store(true)
 		var storeTakes, peerTakes atomic.Int64
 		source := func(takes *atomic.Int64) catalog.Source {
 			return func(ctx context.Context, _ int64) ([]byte, error) {
-				sleep(ctx, time.Duration(takes.Load()))
+				sleep.For(ctx, time.Duration(takes.Load()))
 				return nil, ctx.Err()
 			}
 		}
-		go n.dispelDoubt(t.Context(), source(&storeTakes), source(&peerTakes))
+		go tracker.dispelDoubt(t.Context(), source(&storeTakes), source(&peerTakes))
 		doubtedWithin := func(d, store, peer time.Duration) (doubted bool) {
 			storeTakes.Store(int64(store))
 			peerTakes.Store(int64(peer))
 			for end := time.Now().Add(d); time.Now().Before(end); time.Sleep(timing.Tick) {
-				doubted = doubted || n.InDoubt()
+				doubted = doubted || tracker.InDoubt()
 			}
 			return doubted
 		}
@@ -42,7 +43,7 @@ func TestOnlyACatalogThatCannotBeReadLeavesANodeInDoubt(t *testing.T) {
 		if !doubtedWithin(policyLife+time.Second, never, never) {
 			t.Error("it went on without news")
 		}
-		if doubtedWithin(confirmInterval+timing.Tick, 0, never); n.InDoubt() {
+		if doubtedWithin(confirmInterval+timing.Tick, 0, never); tracker.InDoubt() {
 			t.Error("it is still in doubt behind reads that are stuck")
 		}
 	})

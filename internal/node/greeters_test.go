@@ -44,7 +44,7 @@ func (s *greetersStore) live(clients ...uint64) []uint64 {
 	var greeters compat.OldestGreeters
 	var keeper sync.WaitGroup
 	s.away = true
-	keeper.Go(func() { keepGreeters(ctx, s, 7, &greeters) })
+	keeper.Go(func() { Keep(ctx, s, 7, &greeters) })
 	greeters.Add(clients...)
 	time.Sleep(10 * time.Second)
 	s.mu.Lock()
@@ -93,7 +93,7 @@ func TestGreetersThatCannotBeStoredDoNotMakeTheStoreSilent(t *testing.T) {
 		var greeters compat.OldestGreeters
 		var keeper sync.WaitGroup
 		greeters.Add(1)
-		keeper.Go(func() { keepGreeters(ctx, driver, 7, &greeters) })
+		keeper.Go(func() { Keep(ctx, driver, 7, &greeters) })
 		var longest time.Duration
 		for range 100 {
 			time.Sleep(301 * time.Millisecond)

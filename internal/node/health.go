@@ -3,7 +3,6 @@ package node
 import (
 	"context"
 	"crypto/tls"
-	"fmt"
 	"runtime"
 	"sync"
 	"sync/atomic"
@@ -56,8 +55,8 @@ func compute() (keptPace bool) {
 // shedClients hangs up on them once in each spell of being slow, when its lanes are gone. Its refusals, and the news
 // that it has given up, may be queued behind seconds of replies. A client that is reset asks another node for Metadata at once.
 func (n *Node) shedClients(ctx context.Context, server *api.Server) {
-	for n.await(ctx, func(v *routing.View) bool { return v.Self.Condition == format.Slow && len(v.Self.Claims) == 0 }) {
-		if server.HangUp(); !n.await(ctx, func(v *routing.View) bool { return v.Self.Condition == format.Ready }) {
+	for n.cluster.Await(ctx, func(v *routing.View) bool { return v.Self.Condition == format.Slow && len(v.Self.Claims) == 0 }) {
+		if server.HangUp(); !n.cluster.Await(ctx, func(v *routing.View) bool { return v.Self.Condition == format.Ready }) {
 			return
 		}
 	}
@@ -100,35 +99,4 @@ func (n *Node) callSelf(ctx context.Context) (answered bool) {
 		_, err = conn.Read(make([]byte, 4<<10))
 	}
 	return err == nil
-}
-
-// trouble says what is wrong with this node's work, if anything.
-func trouble(v *routing.View) string {
-	switch {
-	case v.LacksRoom:
-		return "the cluster's groups, or its topics, users and ACLs, do not fit this node's --memory, and other nodes can hold them; give it as much as they have, or delete unused ones"
-	case v.Self.Condition == format.Stuck:
-		return "the store leaves this node's segments undecided or its reads unanswered, and not other nodes'; check its path to the store"
-	case v.Self.Condition == format.Slow:
-		return "this node's work is late, and other nodes have shown that they could do it on time; check its network and its CPU"
-	case v.Self.Shut: // a node that only guesses that clients cannot reach it says nothing
-		return fmt.Sprintf("this node's clients have vanished, and it no longer answers at its own address; check that they can reach %s", v.Self.Address())
-	case v.Fitness.Stuck:
-		return "the store leaves this node's segments undecided, and no other node is known to do better"
-	}
-	return ""
-}
-
-func (n *Node) logTroubles(ctx context.Context) {
-	last := ""
-	n.watch(ctx, func(v *routing.View) {
-		was := last
-		switch last = trouble(v); {
-		case last == was:
-		case last != "":
-			n.logger.Warn("unfit for work", "why", last, "lanes", len(v.Self.Claims), "delays", fmt.Sprintf("%+v", v.Fitness.Delays))
-		case v.Self.Condition == format.Ready:
-			n.logger.Info("back at work")
-		}
-	})
 }

@@ -2,7 +2,6 @@ package node
 
 import (
 	"cmp"
-	"container/list"
 	"fmt"
 	"log/slog"
 	"net"
@@ -10,13 +9,13 @@ import (
 	"net/http/pprof"
 	"net/url"
 	"strings"
-	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"driftlog/internal/auth"
+	"driftlog/internal/cluster/routing"
 	"driftlog/internal/format"
 	"driftlog/internal/store"
 )
@@ -24,9 +23,6 @@ import (
 // unreadySilence is how long the store may be silent before /readyz fails. It is longer than
 // what peers are told, because a load balancer is slow to change its mind again.
 var unreadySilence = store.Wait{RoundTrips: 2, AtLeast: 2 * time.Second}
-
-// maxHeaderBytes is ample for a browser, and little for a stranger to make us hold.
-const maxHeaderBytes = 16 << 10
 
 // serveHTTP starts before the store is reached, so that /readyz can say that it is not.
 func (n *Node) serveHTTP() (stop func()) {
@@ -38,35 +34,35 @@ func (n *Node) serveHTTP() (stop func()) {
 	mux.HandleFunc("GET /readyz", n.readyz)
 	// Lag is kept out of the node's own registry, so that gathering that never asks another node.
 	lag := prometheus.NewRegistry()
-	lag.MustRegister(&lagCollector{node: n})
+	lag.MustRegister(&LagCollector{Monitor: &n.monitor, Serving: n.serving.Load})
 	// A node that is in doubt still shows its own metrics, which tell why, but nothing of other nodes.
 	scrape := n.unlessInDoubt(promhttp.HandlerFor(prometheus.Gatherers{n.registry, lag}, promhttp.HandlerOpts{}), promhttp.HandlerFor(n.registry, promhttp.HandlerOpts{}))
-	doubtful := http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { n.unready(w, errInDoubt.Error()) })
+	doubtful := http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { n.unready(w, ErrInDoubt.Error()) })
 	// A node that may not serve the cluster, or does not know yet, shows only that.
 	hindered := prometheus.NewRegistry()
 	hindered.MustRegister(hindranceCollector{n})
-	mux.Handle("GET /metrics", either(&n.admitted, n.require(auth.Describe, auth.Cluster, inTurns(scrape)), inTurns(promhttp.HandlerFor(hindered, promhttp.HandlerOpts{}))))
+	mux.Handle("GET /metrics", either(n.metadata.Admitted, n.require(auth.Describe, auth.Cluster, InTurns(scrape)), InTurns(promhttp.HandlerFor(hindered, promhttp.HandlerOpts{}))))
 	unready := http.HandlerFunc(n.explainHindrance)
 	if n.config.Console != nil {
-		console := n.require(auth.Describe, auth.Cluster, either(&n.serving, inTurns(n.config.Console(n)), unready))
-		mux.Handle("/", either(&n.admitted, n.byLocalName(n.unlessInDoubt(console, doubtful)), unready))
+		console := n.require(auth.Describe, auth.Cluster, either(n.serving.Load, InTurns(n.config.Console(n.consoleSource())), unready))
+		mux.Handle("/", either(n.metadata.Admitted, n.byLocalName(n.unlessInDoubt(console, doubtful)), unready))
 	}
 	if n.config.Profiling {
 		for path, handler := range map[string]http.HandlerFunc{"": pprof.Index, "profile": pprof.Profile, "trace": pprof.Trace} {
-			mux.Handle("/debug/pprof/"+path, either(&n.admitted, n.byLocalName(n.unlessInDoubt(n.require(auth.Alter, auth.Cluster, handler), doubtful)), unready))
+			mux.Handle("/debug/pprof/"+path, either(n.metadata.Admitted, n.byLocalName(n.unlessInDoubt(n.require(auth.Alter, auth.Cluster, handler), doubtful)), unready))
 		}
 	}
-	server := newHTTPServer(mux)
+	server := NewServer(mux)
 	server.ErrorLog = slog.NewLogLogger(n.logger.Handler(), slog.LevelDebug) // strangers' failed handshakes
 	go server.Serve(n.listeners.http)
 	return func() { server.Close() }
 }
 
-// newHTTPServer gives a stranger no longer for a body than for its headers.
-func newHTTPServer(handler http.Handler) *http.Server {
-	return &http.Server{
-		Handler: handler, ReadTimeout: auth.LoginTimeout, IdleTimeout: time.Minute, MaxHeaderBytes: maxHeaderBytes,
-		ConnState: (&visitors{places: map[net.Conn]*list.Element{}}).note,
+// consoleSource is made before the parts that it leads to. The console is not asked until the node serves.
+func (n *Node) consoleSource() Source {
+	return Source{
+		ClusterID: func() string { return n.clusterID }, View: func() *routing.View { return n.cluster.View() },
+		Catalog: n.catalog.Snapshot, Survey: n.monitor.Survey, Browse: n.monitor.Browse,
 	}
 }
 
@@ -74,7 +70,7 @@ func newHTTPServer(handler http.Handler) *http.Server {
 func (n *Node) require(op auth.Operation, resource auth.Resource, next http.Handler) http.Handler {
 	guarded := n.guard.Require(op, resource, next)
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if err := n.CatchUp(r.Context()); err != nil {
+		if err := n.metadata.CatchUp(r.Context()); err != nil {
 			http.Error(w, err.Error(), http.StatusServiceUnavailable)
 			return
 		}
@@ -98,10 +94,10 @@ func (n *Node) byLocalName(next http.Handler) http.Handler {
 	})
 }
 
-// unlessInDoubt spares a node without authentication, whose console goes on showing what is wrong. [Node.Browse] keeps its events back.
+// unlessInDoubt spares a node without authentication, whose console goes on showing what is wrong. [monitor.Monitor.Browse] keeps its events back.
 func (n *Node) unlessInDoubt(then, otherwise http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if n.guard != nil && (n.CatchUp(r.Context()) != nil || n.InDoubt()) {
+		if n.guard != nil && (n.metadata.CatchUp(r.Context()) != nil || n.metadata.InDoubt()) {
 			otherwise.ServeHTTP(w, r)
 		} else {
 			then.ServeHTTP(w, r)
@@ -109,9 +105,9 @@ func (n *Node) unlessInDoubt(then, otherwise http.Handler) http.Handler {
 	})
 }
 
-func either(condition *atomic.Bool, then, otherwise http.Handler) http.Handler {
+func either(condition func() bool, then, otherwise http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if condition.Load() {
+		if condition() {
 			then.ServeHTTP(w, r)
 		} else {
 			otherwise.ServeHTTP(w, r)
@@ -138,11 +134,11 @@ func (n *Node) readyz(w http.ResponseWriter, r *http.Request) {
 		n.unready(w, fmt.Sprintf("the store has not answered for %v", health.Silence.Round(time.Second)))
 	case time.Since(health.Reached) > store.GiveUp.At(health.Latency): // a node that is awake asks something every second
 		http.Error(w, "the store has answered nothing recent, as after a pause", http.StatusServiceUnavailable)
-	case n.InDoubt():
-		n.unready(w, errInDoubt.Error())
+	case n.metadata.InDoubt():
+		n.unready(w, ErrInDoubt.Error())
 	// A deserted node stays ready: a load balancer that sends it clients is how it learns that they can come.
 	case n.cluster.View().Fitness.Stuck, n.cluster.View().Self.Condition == format.Slow, n.cluster.View().LacksRoom:
-		http.Error(w, cmp.Or(trouble(n.cluster.View()), "stuck"), http.StatusServiceUnavailable)
+		http.Error(w, cmp.Or(Trouble(n.cluster.View()), "stuck"), http.StatusServiceUnavailable)
 	default:
 		fmt.Fprintln(w, "ready")
 	}

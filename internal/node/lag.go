@@ -9,6 +9,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/singleflight"
 
+	"driftlog/internal/cluster"
 	"driftlog/internal/cluster/mesh"
 	"driftlog/internal/coordinator/group"
 	"driftlog/internal/format"
@@ -42,10 +43,12 @@ func (s Spans) Lag(g group.Summary) map[format.TopicID]int64 {
 	return lag
 }
 
-// A lagCollector gives the lag of the groups that this node coordinates. At each scrape it asks
+// A LagCollector gives the lag of the groups that this node coordinates. At each scrape it asks
 // the owners of their partitions, so a node that has no groups asks nobody.
-type lagCollector struct {
-	node *Node
+type LagCollector struct {
+	Monitor *Monitor
+	// Serving reports whether the Monitor may be used yet.
+	Serving func() bool
 	// gathering is shared by scrapes that overlap, since it copies every commit.
 	gathering singleflight.Group
 }
@@ -59,25 +62,25 @@ var (
 		"The largest lag that the limit on series leaves out, among groups that have members or were active in the last day.", nil, nil)
 )
 
-func (c *lagCollector) Describe(descriptions chan<- *prometheus.Desc) {
+func (c *LagCollector) Describe(descriptions chan<- *prometheus.Desc) {
 	descriptions <- lagDescription
 	descriptions <- omittedSeriesDescription
 	descriptions <- omittedLagDescription
 }
 
-func (c *lagCollector) Collect(metrics chan<- prometheus.Metric) {
-	if !c.node.serving.Load() {
+func (c *LagCollector) Collect(metrics chan<- prometheus.Metric) {
+	if !c.Serving() {
 		return
 	}
-	shared, _, _ := c.gathering.Do("", func() (any, error) { return c.node.lags(), nil })
+	shared, _, _ := c.gathering.Do("", func() (any, error) { return c.Monitor.lags(), nil })
 	for _, metric := range shared.([]prometheus.Metric) {
 		metrics <- metric
 	}
 }
 
-func (n *Node) lags() (metrics []prometheus.Metric) {
-	groups, spans := n.groups.Summaries(), Spans{}
-	for _, answer := range askEach(context.Background(), n, n.ownersFor(groups), mesh.Spans, n.spans) {
+func (m *Monitor) lags() (metrics []prometheus.Metric) {
+	groups, spans := m.Groups.Summaries(), Spans{}
+	for _, answer := range cluster.AskEach(context.Background(), m.Cluster, m.ownersFor(groups), mesh.Spans, m.OwnSpans) {
 		spans.Add(answer)
 	}
 	series := map[[2]string]lagSeries{} // by labels, which two names that are not UTF-8 may share
@@ -86,7 +89,7 @@ func (n *Node) lags() (metrics []prometheus.Metric) {
 		lags := spans.Lag(g)
 		unknown += topicsOf(g) - len(lags)
 		for id, lag := range lags {
-			if topic := n.TopicByID(id); topic != nil {
+			if topic := m.Reads.Topic(id); topic != nil {
 				labels := [2]string{strings.ToValidUTF8(g.Group, "?"), topic.Name}
 				series[labels] = lagSeries{labels[0], labels[1], series[labels].lag + lag, series[labels].hasMembers || g.Members > 0, g.LastActive}
 			}
@@ -95,7 +98,7 @@ func (n *Node) lags() (metrics []prometheus.Metric) {
 	gauge := func(description *prometheus.Desc, value int64, labels ...string) {
 		metrics = append(metrics, prometheus.MustNewConstMetric(description, prometheus.GaugeValue, float64(value), labels...))
 	}
-	now, largestOmitted := n.store.Time(), int64(0)
+	now, largestOmitted := m.StoreTime(), int64(0)
 	chosen, omitted := chooseLagSeries(slices.Collect(maps.Values(series)), now)
 	for _, s := range chosen {
 		gauge(lagDescription, s.lag, s.group, s.topic)
@@ -121,8 +124,8 @@ func topicsOf(g group.Summary) int {
 }
 
 // ownersFor returns the owners of the partitions in which some groups have commits.
-func (n *Node) ownersFor(groups []group.Summary) []*format.Statement {
-	view, owners := n.View(), map[format.NodeID]*format.Statement{}
+func (m *Monitor) ownersFor(groups []group.Summary) []*format.Statement {
+	view, owners := m.Cluster.View(), map[format.NodeID]*format.Statement{}
 	for _, g := range groups {
 		for _, commit := range g.Commits {
 			if owner, _ := view.Leader(commit.Partition); owner != nil {

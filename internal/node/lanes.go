@@ -2,15 +2,21 @@ package node
 
 import (
 	"context"
+	"log/slog"
 	"sync"
 	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
 
 	"driftlog/internal/cluster"
 	"driftlog/internal/cluster/roles"
 	"driftlog/internal/cluster/routing"
 	"driftlog/internal/format"
 	"driftlog/internal/log/fold"
+	"driftlog/internal/serve/replica"
+	"driftlog/internal/sleep"
 	"driftlog/internal/store"
+	"driftlog/internal/store/driver"
 )
 
 const (
@@ -18,107 +24,135 @@ const (
 	maxQueuedOffers = 256
 )
 
-// loopOnLanes runs a goroutine for each lane on which this node has a role.
-func (n *Node) loopOnLanes(ctx context.Context) {
+// A Follower follows the lanes on which its node has a role, and takes over those that fall to it.
+type Follower struct {
+	Self     format.NodeID
+	Cluster  *cluster.Cluster
+	Store    *driver.Driver
+	Replicas *replica.Replicas
+	Owned    *Owned
+	// AwaitFirstRace comes before each step that may take a lane over.
+	AwaitFirstRace func(context.Context)
+	// Own is [Owner.Own].
+	Own    func(context.Context, *fold.State)
+	Now    func() time.Duration
+	Logger *slog.Logger
+	// Taken counts takeovers by the node's role.
+	Taken *prometheus.CounterVec
+
+	witnesses witnesses
+
+	mu sync.Mutex
+	// offers has a queue for each lane on which this node has a role.
+	offers    map[format.LaneID]chan []byte
+	takeovers []Takeover
+}
+
+// Run runs a goroutine for each lane on which this node has a role.
+func (f *Follower) Run(ctx context.Context) {
+	f.mu.Lock()
+	f.offers = map[format.LaneID]chan []byte{}
+	f.mu.Unlock()
 	var laneLoops sync.WaitGroup
 	defer laneLoops.Wait()
-	n.watch(ctx, func(v *routing.View) {
-		n.mu.Lock()
-		defer n.mu.Unlock()
+	f.Cluster.Watch(ctx, func(v *routing.View) {
+		f.mu.Lock()
+		defer f.mu.Unlock()
 		for i, route := range v.Lanes {
-			if id := format.LaneID(i); route.Role.Action != routing.Ignore && n.offers[id] == nil {
+			if id := format.LaneID(i); route.Role.Action != routing.Ignore && f.offers[id] == nil {
 				offers := make(chan []byte, maxQueuedOffers)
-				n.offers[id] = offers
-				laneLoops.Go(func() { n.loopOnLane(ctx, id, offers) })
+				f.offers[id] = offers
+				laneLoops.Go(func() { f.loopOnLane(ctx, id, offers) })
 			}
 		}
 	})
 }
 
-func (n *Node) offered(id format.LaneID, object []byte) {
-	n.mu.Lock()
-	defer n.mu.Unlock()
+// Offer takes what a lane's owner has sent its standby. It does not wait.
+func (f *Follower) Offer(id format.LaneID, object []byte) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
 	select {
-	case n.offers[id] <- object:
+	case f.offers[id] <- object:
 	default:
 	}
 }
 
 // loopOnLane follows a lane, owns it if that falls to this node, and so on until it has no role there.
-func (n *Node) loopOnLane(ctx context.Context, id format.LaneID, offers <-chan []byte) {
-	for state := n.follow(ctx, id, offers); state != nil; state = n.follow(ctx, id, offers) {
-		n.own(ctx, state)
+func (f *Follower) loopOnLane(ctx context.Context, id format.LaneID, offers <-chan []byte) {
+	for state := f.Follow(ctx, id, offers); state != nil; state = f.Follow(ctx, id, offers) {
+		f.Own(ctx, state)
 	}
-	n.cluster.Update(func(c *cluster.Core) { c.SetWarm(id, format.NoEpoch) })
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	delete(n.offers, id)
+	f.Cluster.Update(func(c *cluster.Core) { c.SetWarm(id, format.NoEpoch) })
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	delete(f.offers, id)
 }
 
-// follow returns the lane's state if it takes the lane over, and nil if its role ends.
-func (n *Node) follow(ctx context.Context, id format.LaneID, offers <-chan []byte) *fold.State {
-	successor := roles.NewSuccessor(n.store, id, n.self.ID, n.now, format.NewNonce)
+// Follow returns the lane's state if it takes the lane over, and nil if its role ends.
+func (f *Follower) Follow(ctx context.Context, id format.LaneID, offers <-chan []byte) *fold.State {
+	successor := roles.NewSuccessor(f.Store, id, f.Self, f.Now, format.NewNonce)
 	successor.AskPeers = func(followed bool) func() format.Position {
-		return n.witnesses.ask(ctx, id, n.View().Nodes, successor.State().Owner, followed, n.askSeen)
+		return f.witnesses.ask(ctx, id, f.Cluster.View().Nodes, successor.State().Owner, followed, f.AskSeen)
 	}
 	for ctx.Err() == nil {
-		n.witnesses.note(id, successor.Seen())
-		changed := n.cluster.Changed.Next()
-		role := n.cluster.View().Lane(id).Role
+		f.witnesses.note(id, successor.Seen())
+		changed := f.Cluster.Changed.Next()
+		role := f.Cluster.View().Lane(id).Role
 		if role.Action == routing.Ignore {
 			return nil
 		}
 		// After the role, so that the seal is here if its owner's statement is.
 		for len(offers) > 0 {
-			n.takeOffer(successor, <-offers)
+			f.takeOffer(successor, <-offers)
 		}
 		if successor.HasNews() {
-			n.cluster.Update(successor.Report)
+			f.Cluster.Update(successor.Report)
 		} else if rest := successor.Rest(role); rest > 0 {
 			select {
 			case object := <-offers:
-				n.takeOffer(successor, object)
+				f.takeOffer(successor, object)
 			case <-changed:
 			case <-time.After(rest):
 			case <-ctx.Done():
 			}
-		} else if won := n.step(ctx, id, successor, role); won != nil {
+		} else if won := f.step(ctx, id, successor, role); won != nil {
 			return won
 		}
 	}
 	return nil
 }
 
-func (n *Node) takeOffer(successor *roles.Successor, object []byte) {
+func (f *Follower) takeOffer(successor *roles.Successor, object []byte) {
 	if err := successor.Offer(object); err != nil {
-		n.logger.Error("cannot fold what a lane's owner sent", "err", err)
+		f.Logger.Error("cannot fold what a lane's owner sent", "err", err)
 	}
 }
 
 // step is [roles.Successor.Step], with a pause after a failure.
-func (n *Node) step(ctx context.Context, id format.LaneID, successor *roles.Successor, role routing.Role) (won *fold.State) {
+func (f *Follower) step(ctx context.Context, id format.LaneID, successor *roles.Successor, role routing.Role) (won *fold.State) {
 	if role.Action != routing.Follow {
-		n.racer.AwaitFirstRace(ctx)
+		f.AwaitFirstRace(ctx)
 	}
 	stepCtx, cancel := context.WithTimeout(ctx, store.LongPatience) // so that a role that has changed is noticed
 	defer cancel()
 	var owner format.NodeID
 	if state := successor.State(); state != nil {
 		if owner = state.Owner; role.Action != routing.Follow {
-			n.replicas.Offer(state) // this step may never end, if the store takes no puts
+			f.Replicas.Offer(state) // this step may never end, if the store takes no puts
 		}
 	}
-	successor.Witness(n.seen(id))
-	won, err := successor.Step(stepCtx, role, n.store.Health().Latency)
+	successor.Witness(f.seen(id))
+	won, err := successor.Step(stepCtx, role, f.Store.Health().Latency)
 	if won != nil {
-		n.noteTakeover(won, role.Action, role.Action == routing.Watch && !gaveUp(n.View(), id, owner))
-		n.logger.Info("lane taken", "lane", id, "epoch", won.Next.Epoch, "as", role.Action.String())
+		f.noteTakeover(won, role.Action, role.Action == routing.Watch && !gaveUp(f.Cluster.View(), id, owner))
+		f.Logger.Info("lane taken", "lane", id, "epoch", won.Next.Epoch, "as", role.Action.String())
 		return won
 	}
 	if err != nil && ctx.Err() == nil {
-		n.cluster.Update(successor.Report)
-		n.logger.Error("cannot follow a lane", "lane", id, "err", err)
-		sleep(ctx, store.RetrySoon)
+		f.Cluster.Update(successor.Report)
+		f.Logger.Error("cannot follow a lane", "lane", id, "err", err)
+		sleep.For(ctx, store.RetrySoon)
 	}
 	return nil
 }

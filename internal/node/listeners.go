@@ -2,12 +2,18 @@ package node
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"net"
 	"os"
 	"strconv"
+	"sync"
+	"time"
 
 	"driftlog/internal/format"
+	"driftlog/internal/kafka/transport"
+	"driftlog/internal/sleep"
+	"driftlog/internal/timing"
 )
 
 type listeners struct {
@@ -38,7 +44,7 @@ func (l *listeners) open(c Config, machine Machine) (self format.Statement, err 
 	}
 
 	if l.http != nil {
-		l.http = &weighingListener{Listener: l.http}
+		l.http = Limit(l.http)
 	}
 	self.Zone = c.Zone
 	if self.Host, self.Port, err = advertised(c.Advertise, l.kafka); err != nil {
@@ -87,4 +93,25 @@ func ownHost() (string, error) {
 		}
 	}
 	return os.Hostname()
+}
+
+// hangUpWhileStarting sends clients on to other nodes if the start takes long. It has no Kafka error
+// to give them, since even who may ask is in the store. Every client retries a connection that is reset.
+func (n *Node) hangUpWhileStarting() (stop func()) {
+	listener := n.listeners.bareKafka
+	ctx, cancel := context.WithCancel(context.Background())
+	var task sync.WaitGroup
+	task.Go(func() {
+		for wait := timing.Request; sleep.For(ctx, wait); wait = timing.Tick {
+			for conn, err := listener.Accept(); err == nil; conn, err = listener.Accept() {
+				transport.Reset(conn)
+			}
+		}
+	})
+	return sync.OnceFunc(func() {
+		cancel()
+		listener.SetDeadline(time.Now())
+		task.Wait()
+		listener.SetDeadline(time.Time{})
+	})
 }

@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"net"
 	"runtime"
+	runtimemetrics "runtime/metrics"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -58,4 +59,17 @@ func listenTCP(address string) (Listener, error) {
 
 func openBucket(ctx context.Context, config Config, logger *slog.Logger, metrics prometheus.Registerer) (store.Bucket, error) {
 	return driver.Open(ctx, config.Store, driver.OpenOptions{S3Endpoint: config.S3Endpoint, Logger: logger, Metrics: metrics})
+}
+
+// MemoryUse is what a [Machine] reports of its memory.
+type MemoryUse = HeapUse
+
+func readMemoryUse() MemoryUse {
+	samples := []runtimemetrics.Sample{
+		{Name: "/gc/cycles/total:gc-cycles"}, {Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/heap/stacks:bytes"},
+		{Name: "/memory/classes/total:bytes"}, {Name: "/memory/classes/heap/released:bytes"},
+	}
+	runtimemetrics.Read(samples)
+	bytes := func(i int) int64 { return int64(samples[i].Value.Uint64()) }
+	return MemoryUse{Collections: samples[0].Value.Uint64(), LiveBytes: bytes(1), StackBytes: bytes(2), TotalBytes: bytes(3) - bytes(4)}
 }

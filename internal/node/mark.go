@@ -4,13 +4,31 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"sync/atomic"
 
+	"driftlog/internal/format"
 	"driftlog/internal/store/driver"
 )
 
-// withStoredKeys has an error name objects as the bucket does. The result is only for printing.
-func (n *Node) withStoredKeys(err error) error {
-	if mark := n.mark.Load(); mark != nil && err != nil {
+// KeyNames gives people the keys of objects as the bucket has them, with the cluster's mark. Until it knows the mark it changes nothing.
+type KeyNames struct{ mark atomic.Pointer[format.Mark] }
+
+func (k *KeyNames) UseMark(mark format.Mark) { k.mark.Store(&mark) }
+
+// InText rewrites the keys in a text.
+func (k *KeyNames) InText(text string) string {
+	if mark := k.mark.Load(); mark != nil {
+		return driver.StoredKeysIn(text, *mark)
+	}
+	return text
+}
+
+// InLog rewrites the keys in a log's attributes.
+func (k *KeyNames) InLog(handler slog.Handler) slog.Handler { return storedKeys{handler, k} }
+
+// InError has an error name objects as the bucket does. The result is only for printing.
+func (k *KeyNames) InError(err error) error {
+	if mark := k.mark.Load(); mark != nil && err != nil {
 		if text := driver.StoredKeysIn(err.Error(), *mark); text != err.Error() {
 			return errors.New(text)
 		}
@@ -21,11 +39,11 @@ func (n *Node) withStoredKeys(err error) error {
 // storedKeys has a node's log do the same, since no code above the driver knows the mark.
 type storedKeys struct {
 	slog.Handler
-	node *Node
+	names *KeyNames
 }
 
 func (h storedKeys) Handle(ctx context.Context, r slog.Record) error {
-	mark := h.node.mark.Load()
+	mark := h.names.mark.Load()
 	if mark == nil {
 		return h.Handler.Handle(ctx, r)
 	}
@@ -35,7 +53,7 @@ func (h storedKeys) Handle(ctx context.Context, r slog.Record) error {
 		case string:
 			attr = slog.String(attr.Key, driver.StoredKeysIn(value, *mark))
 		case error:
-			attr = slog.Any(attr.Key, h.node.withStoredKeys(value))
+			attr = slog.Any(attr.Key, h.names.InError(value))
 		}
 		named.AddAttrs(attr)
 	}
@@ -43,9 +61,17 @@ func (h storedKeys) Handle(ctx context.Context, r slog.Record) error {
 }
 
 func (h storedKeys) WithAttrs(attrs []slog.Attr) slog.Handler {
-	return storedKeys{h.Handler.WithAttrs(attrs), h.node}
+	return storedKeys{h.Handler.WithAttrs(attrs), h.names}
 }
 
 func (h storedKeys) WithGroup(name string) slog.Handler {
-	return storedKeys{h.Handler.WithGroup(name), h.node}
+	return storedKeys{h.Handler.WithGroup(name), h.names}
+}
+
+// Key is how the bucket names an object.
+func (k *KeyNames) Key(key string) string {
+	if mark := k.mark.Load(); mark != nil {
+		return mark.Stored(key)
+	}
+	return key
 }

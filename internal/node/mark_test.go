@@ -91,7 +91,7 @@ func TestAnEarlierBuildsSweepLeavesANewClustersObjectsAlone(t *testing.T) {
 		pack.Key(), pack.SparseKey(), format.SpillRef{}.Key(format.Partition{}),
 	}
 	for _, key := range others {
-		must(t, bucket.Put(t.Context(), n.mark.Load().Stored(key), nil))
+		must(t, bucket.Put(t.Context(), n.keys.Key(key), nil))
 	}
 	earlier := driver.NewDriver(bucket, driver.DriverOptions{}) // which has no mark, and so sees keys as they are stored
 	for prefix, takes := range earlierSweeps {

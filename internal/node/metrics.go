@@ -10,7 +10,6 @@ import (
 	"driftlog/internal/cluster/fitness"
 	"driftlog/internal/cluster/routing"
 	"driftlog/internal/format"
-	"driftlog/internal/log/fold"
 )
 
 type metrics struct {
@@ -64,9 +63,9 @@ func (n *Node) addGauges(factory promauto.Factory) {
 			return float64(value())
 		})
 	}
-	gauge("driftlog_lanes_owned", "Lanes that this node owns.", func() int { return len(*n.owned.Load()) })
-	gauge("driftlog_producer_entries", "Pairs of a producer and a partition that are in memory, in the lanes that this node owns.", n.producerEntries)
-	gauge("driftlog_write_version", "The cluster's write version, which \"driftlog upgrade\" raises.", func() int { return int(n.WriteVersion()) })
+	gauge("driftlog_lanes_owned", "Lanes that this node owns.", func() int { return len(n.owned.All()) })
+	gauge("driftlog_producer_entries", "Pairs of a producer and a partition that are in memory, in the lanes that this node owns.", n.owned.ProducerEntries)
+	gauge("driftlog_write_version", "The cluster's write version, which \"driftlog upgrade\" raises.", func() int { return int(n.metadata.WriteVersion()) })
 	gauge("driftlog_newest_version", "The newest version that this node's build reads.", func() int { return int(format.Newest) })
 	gauge("driftlog_lanes", "Lanes in the cluster.", func() int { return n.catalog.Snapshot().Lanes() })
 	gauge("driftlog_lanes_busy", "Lanes that have partitions. The bill for requests follows their number.", func() int { return n.cluster.View().BusyLanes })
@@ -125,15 +124,8 @@ func (n *Node) ofView(value func(*routing.View) float64) func() float64 {
 	}
 }
 
-func (n *Node) producerEntries() (entries int) {
-	for _, l := range *n.owned.Load() {
-		l.Inspect(func(s *fold.State) { entries += s.ProducerEntries() })
-	}
-	return entries
-}
-
 func (n *Node) lanesWithoutOwner() (count int) {
-	for _, route := range n.View().Lanes {
+	for _, route := range n.cluster.View().Lanes {
 		if route.Owner == nil {
 			count++
 		}

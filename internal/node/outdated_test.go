@@ -76,8 +76,8 @@ func TestAnOwnerServesNoEventThatASuccessorMayHaveDeleted(t *testing.T) {
 			n := assembleDeafNode(t, bucket)
 			state, err := fold.NewFollower(client, 0).TakeOver(ctx, n.self.ID, format.NewNonce())
 			must(t, err)
-			tasks.Go(func() { n.own(ctx, state) })
-			n.await(ctx, func(v *routing.View) bool { _, known := v.Partition(p); return known })
+			tasks.Go(func() { n.owner.Own(ctx, state) })
+			n.cluster.Await(ctx, func(v *routing.View) bool { _, known := v.Partition(p); return known })
 			var acked sync.WaitGroup
 			acked.Add(1)
 			event := &lane.Append{Partition: p, Batch: batchtest.Of([]byte("4111")), Waiter: &acked}
@@ -85,7 +85,7 @@ func TestAnOwnerServesNoEventThatASuccessorMayHaveDeleted(t *testing.T) {
 			acked.Wait()
 			must(t, event.Err)
 
-			view, reads, watched := *n.View(), *n.reads, time.Now().Add(-c.paused)
+			view, reads, watched := *n.cluster.View(), *n.reads, time.Now().Add(-c.paused)
 			view.Self = new(*view.Self)
 			view.Self.Condition = format.Ready
 			reads.View, reads.Topic = func() *routing.View { return &view }, func(format.TopicID) *catalog.Topic { return &topic }

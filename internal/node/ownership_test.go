@@ -12,7 +12,6 @@ import (
 	"driftlog/internal/format"
 	"driftlog/internal/log/fold"
 	"driftlog/internal/log/lane"
-	"driftlog/internal/log/laneio"
 	"driftlog/internal/store"
 	"driftlog/internal/store/driver"
 )
@@ -40,9 +39,9 @@ func TestANewOwnerFilesNoCommitUnderADeletedTopic(t *testing.T) {
 	state, err := fold.NewFollower(client, 0).TakeOver(ctx, n.self.ID, format.NewNonce())
 	must(t, err)
 	state.CatalogSlots = elsewhere.Snapshot().Slots() // as the last owner committed
-	tasks.Go(func() { n.own(ctx, state) })
-	n.await(ctx, func(v *routing.View) bool { return len(v.Self.Claims) > 0 })
-	if got := n.TopicByName("payments").ID; got != current {
+	tasks.Go(func() { n.owner.Own(ctx, state) })
+	n.cluster.Await(ctx, func(v *routing.View) bool { return len(v.Self.Claims) > 0 })
+	if got := n.topics.TopicByName("payments").ID; got != current {
 		t.Errorf("the node serves the lane with topic %d for the name, which is now topic %d's", got, current)
 	}
 }
@@ -52,12 +51,12 @@ func TestANewOwnerThatCannotReadTheCatalogKnowsThatItIsBehind(t *testing.T) {
 	elsewhere := catalog.New(driver.NewDriver(bucket, driver.DriverOptions{}), func() catalog.Layout { return catalog.Layout{} }, func() {})
 	must(t, elsewhere.Change(ctx, nil))
 	n := assembleDeafNode(t, bucket)
-	n.catchUpWith(ctx, &fold.State{CatalogSlots: n.catalog.Snapshot().Slots() + 1}) // which the store does not give it
-	if !n.behindItsLanes() {
+	n.metadata.CatchUpWith(ctx, &fold.State{CatalogSlots: n.catalog.Snapshot().Slots() + 1}) // which the store does not give it
+	if !n.metadata.BehindItsLanes() {
 		t.Error("it would take commits")
 	}
 	must(t, elsewhere.Change(ctx, catalog.Create("payments", format.NewNonce(), 1, nil, func(int) int64 { return 0 })))
-	if must(t, n.catalog.Refresh(ctx)); n.behindItsLanes() {
+	if must(t, n.catalog.Refresh(ctx)); n.metadata.BehindItsLanes() {
 		t.Error("it has caught up, and would still refuse commits")
 	}
 }
@@ -66,11 +65,11 @@ func TestANewOwnerThatCannotReadTheCatalogKnowsThatItIsBehind(t *testing.T) {
 func TestAStoppingNodeWaitsForNoReceiptPastItsTimeToExit(t *testing.T) {
 	const left = 100 * time.Millisecond
 	n := assembleDeafNode(t, driver.NewMemory())
-	if got := n.receiptPatience(); got < store.Silent.AtLeast {
+	if got := n.owner.ReceiptPatience(); got < store.Silent.AtLeast {
 		t.Errorf("with time to spare it waits for only %v", got)
 	}
-	n.exitBy.Store(int64(n.now() + left))
-	if got := n.receiptPatience(); got > left {
+	n.owner.ExitWithin(left)
+	if got := n.owner.ReceiptPatience(); got > left {
 		t.Errorf("it waits for %v, and has %v left", got, left)
 	}
 }
@@ -89,24 +88,5 @@ func must(t *testing.T, err error) {
 	t.Helper()
 	if err != nil {
 		t.Fatal(err)
-	}
-}
-
-// A release that is refused changes the view, so a new view alone must not start the next.
-func TestAMoveThatTheLaneRefusesIsNotRepeatedAtOnce(t *testing.T) {
-	n := assembleDeafNode(t, driver.NewMemory())
-	ctx, cancel := context.WithCancel(t.Context())
-	defer cancel()
-	var tries []time.Time
-	n.move(ctx, new(laneio.Lane), "release", func(*routing.View) error {
-		if tries = append(tries, time.Now()); len(tries) > 1 {
-			cancel()
-			return nil
-		}
-		n.cluster.Changed.Raise()
-		return lane.ErrNotOwner
-	})
-	if gap := tries[1].Sub(tries[0]); gap < store.RetrySoon {
-		t.Errorf("it was tried again after %v", gap)
 	}
 }

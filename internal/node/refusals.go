@@ -3,14 +3,17 @@ package node
 import (
 	"context"
 	"errors"
+	"log/slog"
 	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"driftlog/internal/cluster"
 	"driftlog/internal/cluster/mesh"
 	"driftlog/internal/format"
+	"driftlog/internal/sleep"
 	"driftlog/internal/store"
 	"driftlog/internal/timing"
 )
@@ -32,17 +35,17 @@ const (
 // A witness has witnessTime, and the node itself four times as long, so a store that is slow for all convicts nobody either.
 var witnessTime = store.Wait{RoundTrips: 4, AtLeast: time.Second}
 
-// refusals is the [store.Client] by which packs are read.
-type refusals struct {
+// Refusals is the [store.Client] by which packs are read.
+type Refusals struct {
 	store.Client
-	latency func() time.Duration
+	Latency func() time.Duration
 	// failed is the key of the last pack whose get did.
 	failed atomic.Pointer[string]
 	// alone says that the store refuses this node a pack that it serves to others.
 	alone atomic.Bool
 }
 
-func (r *refusals) Start(ctx context.Context, request store.Request) store.Pending {
+func (r *Refusals) Start(ctx context.Context, request store.Request) store.Pending {
 	pending := r.Client.Start(ctx, request)
 	if request.Op != store.Get || !isPack(request.Key) {
 		return pending
@@ -54,7 +57,7 @@ func isPack(key string) bool { return strings.HasPrefix(key, "packs/") }
 
 type watchedGet struct {
 	store.Pending
-	refusals *refusals
+	refusals *Refusals
 	key      string
 }
 
@@ -67,7 +70,7 @@ func (g watchedGet) Wait() store.Result {
 }
 
 // try counts the gets that the store answers in time. "Not found" is an answer: the pack may have been merged since.
-func (r *refusals) try(ctx context.Context, key string, within time.Duration) (answered int) {
+func (r *Refusals) try(ctx context.Context, key string, within time.Duration) (answered int) {
 	ctx, cancel := context.WithTimeout(ctx, within)
 	defer cancel()
 	var gets [trialGets]store.Pending
@@ -88,53 +91,60 @@ type packTrial struct {
 	Within time.Duration
 }
 
-func (r *refusals) witness(ctx context.Context, trial packTrial) (passed bool, _ error) {
+// Alone reports whether the store refuses this node a pack that it serves to others.
+func (r *Refusals) Alone() bool { return r.alone.Load() }
+
+// Witness answers [mesh.PackTrial].
+func (r *Refusals) Witness(ctx context.Context, trial packTrial) (passed bool, _ error) {
 	return r.try(ctx, trial.Key, trial.Within) == trialGets, nil
 }
 
 // watch keeps alone up to date. witnessed reports whether enough peers pass a trial.
-func (r *refusals) watch(ctx context.Context, witnessed func(context.Context, packTrial) bool, warn func(key string)) {
-	for sleep(ctx, store.RetrySoon) {
+func (r *Refusals) watch(ctx context.Context, witnessed func(context.Context, packTrial) bool, warn func(key string)) {
+	for sleep.For(ctx, store.RetrySoon) {
 		key := r.failed.Swap(nil)
 		if key == nil {
 			continue
 		}
-		trial := packTrial{*key, witnessTime.At(r.latency())}
+		trial := packTrial{*key, witnessTime.At(r.Latency())}
 		refused := func() bool { return r.try(ctx, trial.Key, 4*trial.Within) == 0 && ctx.Err() == nil }
 		// The witnesses come between two failures, or they might only have seen an outage end.
 		// A node that is short of bandwidth, or throttled, is late with any object.
 		if refused() && witnessed(ctx, trial) && r.try(ctx, format.ClusterKey, trial.Within) == trialGets && refused() {
 			warn(trial.Key)
 			r.alone.Store(true)
-			for unwitnessed := 0; unwitnessed < maxUnwitnessed && sleep(ctx, trialRest) && refused(); {
+			for unwitnessed := 0; unwitnessed < maxUnwitnessed && sleep.For(ctx, trialRest) && refused(); {
 				if unwitnessed++; witnessed(ctx, trial) {
 					unwitnessed = 0
 				}
 			}
 			r.alone.Store(false)
 		} else {
-			sleep(ctx, trialRest)
+			sleep.For(ctx, trialRest)
 		}
 	}
 }
 
-func (n *Node) watchRefusals(ctx context.Context) {
-	n.packs.watch(ctx, n.peersPass, func(key string) {
-		n.logger.Warn("the store refuses this node a pack that it serves to others; check this node's rights, and its path to the store", "key", key)
+// Run has peers try the packs that this node fails to get, until the context ends.
+func (r *Refusals) Run(ctx context.Context, c *cluster.Cluster, logger *slog.Logger) {
+	witnessed := func(ctx context.Context, trial packTrial) bool { return r.peersPass(ctx, c, trial) }
+	r.watch(ctx, witnessed, func(key string) {
+		logger.Warn("the store refuses this node a pack that it serves to others; check this node's rights, and its path to the store", "key", key)
 	})
 }
 
 // peersPass asks the same peers each time, or a few that pass would sooner or later be drawn together.
-func (n *Node) peersPass(ctx context.Context, trial packTrial) bool {
+func (r *Refusals) peersPass(ctx context.Context, c *cluster.Cluster, trial packTrial) bool {
 	ctx, cancel := context.WithTimeout(ctx, trial.Within+timing.PeerAnswer)
 	defer cancel()
-	peers := slices.DeleteFunc(slices.Clone(n.View().Nodes), func(m *format.Statement) bool { return m.ID == n.self.ID || m.Condition != format.Ready })
+	view := c.View()
+	peers := slices.DeleteFunc(slices.Clone(view.Nodes), func(m *format.Statement) bool { return m.ID == view.Self.ID || m.Condition != format.Ready })
 	peers = peers[:min(len(peers), maxWitnesses)]
 	var passes atomic.Int64
 	var asking sync.WaitGroup
 	for _, peer := range peers {
 		asking.Go(func() {
-			if passed, err := ask(ctx, n, peer, mesh.PackTrial, n.packs.witness, trial); passed && err == nil {
+			if passed, err := cluster.Ask(ctx, c, peer, mesh.PackTrial, r.Witness, trial); passed && err == nil {
 				passes.Add(1)
 			}
 		})

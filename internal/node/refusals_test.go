@@ -10,6 +10,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"driftlog/internal/sleep"
 	"driftlog/internal/store"
 	"driftlog/internal/store/driver"
 	"driftlog/internal/timing"
@@ -25,7 +26,7 @@ type fatedBucket struct {
 }
 
 func (b fatedBucket) Get(ctx context.Context, key string, r store.Range) ([]byte, error) {
-	if takes, fails := b.fate(key, time.Since(b.began)); !sleep(ctx, takes) || fails {
+	if takes, fails := b.fate(key, time.Since(b.began)); !sleep.For(ctx, takes) || fails {
 		return nil, errors.New("access denied")
 	}
 	return b.Bucket.Get(ctx, key, r)
@@ -72,19 +73,19 @@ func TestANodeIsRefusedAloneOnlyWhileOthersGetThePackThatItCannot(t *testing.T) 
 	for name, test := range tests {
 		synctest.Test(t, func(t *testing.T) {
 			began := time.Now()
-			reader := func(fate getFate) *refusals {
+			reader := func(fate getFate) *Refusals {
 				driver := driver.NewDriver(fatedBucket{driver.NewMemory(), began, fate}, driver.DriverOptions{})
-				return &refusals{Client: driver, latency: func() time.Duration { return usual }}
+				return &Refusals{Client: driver, Latency: func() time.Duration { return usual }}
 			}
 			own, peer := reader(test.own), reader(test.others)
 			ctx, cancel := context.WithCancel(t.Context())
 			var warned atomic.Bool
 			go own.watch(ctx, func(ctx context.Context, trial packTrial) bool {
-				passed, _ := peer.witness(ctx, trial)
+				passed, _ := peer.Witness(ctx, trial)
 				return passed
 			}, func(string) { warned.Store(true) })
 			go func() {
-				for !own.alone.Load() && sleep(ctx, timing.Tick) { // a node that is stuck has no readers
+				for !own.alone.Load() && sleep.For(ctx, timing.Tick) { // a node that is stuck has no readers
 					store.Do(ctx, own, store.Request{Op: store.Get, Class: store.CatchUp, Key: "packs/old", Impatient: true})
 				}
 			}()

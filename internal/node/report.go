@@ -2,26 +2,35 @@ package node
 
 import (
 	"context"
-	"slices"
-	"sync"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
 	dto "github.com/prometheus/client_model/go"
 
 	"driftlog/internal/catalog"
+	"driftlog/internal/cluster"
 	"driftlog/internal/cluster/mesh"
 	"driftlog/internal/cluster/routing"
 	"driftlog/internal/coordinator/group"
 	"driftlog/internal/format"
-	"driftlog/internal/log/fold"
 	"driftlog/internal/log/lane"
-	"driftlog/internal/timing"
+	"driftlog/internal/serve/reading"
 )
 
-const (
-	// maxTakeoversKept is how many a node can tell of.
-	maxTakeoversKept = 16
-)
+// A Monitor reports on its own node, and gathers the reports of the others.
+type Monitor struct {
+	Self      format.NodeID
+	Cluster   *cluster.Cluster
+	Owned     *Owned
+	Reads     *reading.Router
+	Groups    *group.Coordinator
+	Metrics   prometheus.Gatherer
+	Takeovers func() []Takeover
+	// InDoubt reports whether the node's ACLs are too old to show anyone events.
+	InDoubt   func() bool
+	Uptime    func() time.Duration
+	StoreTime func() time.Time
+}
 
 // A Report is what a node says of itself when asked. It comes from memory, so it costs the store
 // nothing, and may be a zombie's.
@@ -41,62 +50,17 @@ type Report struct {
 // A Bucket counts what took at most so long.
 type Bucket struct{ Seconds, Count float64 }
 
-// A Takeover is one that the reporting node made.
-type Takeover struct {
-	At    time.Time
-	Lane  format.LaneID
-	Epoch format.Epoch
-	// Lost says that the last owner did not give the lane up.
-	Lost bool
-}
-
-// View is this node's picture of the cluster.
-func (n *Node) View() *routing.View { return n.cluster.View() }
-
-// Catalog is as much of it as this node has read.
-func (n *Node) Catalog() *catalog.Snapshot { return n.catalog.Snapshot() }
-
 // Survey returns the reports of the nodes in reach, without those that do not answer in time.
-func (n *Node) Survey(ctx context.Context) []Report {
-	return askEach(ctx, n, n.View().Nodes, mesh.Report, n.report)
+func (m *Monitor) Survey(ctx context.Context) []Report {
+	return cluster.AskEach(ctx, m.Cluster, m.Cluster.View().Nodes, mesh.Report, m.Report)
 }
 
-// ask puts a question to a node, which may be this one. local is the function behind the service.
-func ask[Q, A any](ctx context.Context, n *Node, m *format.Statement, service mesh.Service,
-	local func(context.Context, Q) (A, error), question Q) (answer A, err error) {
-	if m.ID == n.self.ID {
-		return local(ctx, question)
-	}
-	err = n.cluster.Mesh.Ask(ctx, m, service, question, &answer)
-	return answer, err
-}
-
-func askEach[A any](ctx context.Context, n *Node, nodes []*format.Statement, service mesh.Service,
-	local func(context.Context, struct{}) (A, error)) (answers []A) {
-	ctx, cancel := context.WithTimeout(ctx, timing.PeerAnswer)
-	defer cancel()
-	var mu sync.Mutex
-	var asking sync.WaitGroup
-	for _, m := range nodes {
-		asking.Go(func() {
-			if answer, err := ask(ctx, n, m, service, local, struct{}{}); err == nil {
-				mu.Lock()
-				defer mu.Unlock()
-				answers = append(answers, answer)
-			}
-		})
-	}
-	asking.Wait()
-	return answers
-}
-
-func (n *Node) report(ctx context.Context, none struct{}) (Report, error) {
-	r := Report{Node: n.self.ID, Uptime: n.now(), Figures: map[string]float64{}, Groups: n.groups.Summaries()}
-	r.Spans, _ = n.spans(ctx, none)
-	n.mu.Lock()
-	r.Takeovers = slices.Clone(n.takeovers)
-	n.mu.Unlock()
-	families, err := n.registry.Gather()
+// Report answers [mesh.Report].
+func (m *Monitor) Report(ctx context.Context, none struct{}) (Report, error) {
+	r := Report{Node: m.Self, Uptime: m.Uptime(), Figures: map[string]float64{}, Groups: m.Groups.Summaries()}
+	r.Spans, _ = m.OwnSpans(ctx, none)
+	r.Takeovers = m.Takeovers()
+	families, err := m.Metrics.Gather()
 	for _, family := range families {
 		for _, metric := range family.Metric {
 			r.add(family.GetName(), metric)
@@ -121,23 +85,20 @@ func (r *Report) add(name string, metric *dto.Metric) {
 	}
 }
 
-func (n *Node) spans(context.Context, struct{}) (all []lane.Span, _ error) {
-	for _, l := range *n.owned.Load() {
+// OwnSpans answers [mesh.Spans].
+func (m *Monitor) OwnSpans(context.Context, struct{}) (all []lane.Span, _ error) {
+	for _, l := range m.Owned.All() {
 		all = append(all, l.Spans()...)
 	}
 	return all, nil
 }
 
-// gaveUp reports whether a lane's last owner is in reach, and has said that it owns the lane no more. A step that began
-// as a watch, as when its node had just woken, can end at the seal of a hand-over.
-func gaveUp(v *routing.View, id format.LaneID, owner format.NodeID) bool {
-	return v.Lane(id).Role.Action == routing.Take && slices.ContainsFunc(v.Nodes, func(m *format.Statement) bool { return m.ID == owner })
-}
-
-func (n *Node) noteTakeover(state *fold.State, action routing.Action, lost bool) {
-	n.metrics.takeovers.WithLabelValues(action.String()).Inc()
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	takeover := Takeover{time.Now(), state.Lane, state.Next.Epoch, lost}
-	n.takeovers = append(n.takeovers[max(0, len(n.takeovers)+1-maxTakeoversKept):], takeover)
+// A Source is all that the console may ask of a node.
+type Source struct {
+	ClusterID func() string
+	View      func() *routing.View
+	Catalog   func() *catalog.Snapshot
+	// Survey and Browse are a [Monitor]'s.
+	Survey func(context.Context) []Report
+	Browse func(context.Context, Seek) (Page, error)
 }

@@ -2,26 +2,48 @@ package node
 
 import (
 	"context"
+	"sync/atomic"
 	"time"
 
 	"driftlog/internal/catalog"
+	"driftlog/internal/cluster"
+	"driftlog/internal/cluster/fitness"
 	"driftlog/internal/cluster/routing"
+	"driftlog/internal/coordinator/shard"
 	"driftlog/internal/format"
 	"driftlog/internal/kafka/compat"
 	"driftlog/internal/kafka/steer"
 	"driftlog/internal/kafka/wire"
 	"driftlog/internal/serve/forward"
+	"driftlog/internal/serve/reading"
 )
 
 // ownerWait is short of the one-second request timeout that clients are advised to use.
 const ownerWait = 700 * time.Millisecond
 
+// A Table says which brokers there are and which of them serves what, as of the node's newest view.
+// It implements [api.Routes] and [steer.Cluster], which describe its methods.
+type Table struct {
+	// ID is the cluster's, and Node is this node.
+	ID        string
+	Node      *format.Statement
+	Cluster   *cluster.Cluster
+	Reads     *reading.Router
+	Shards    *shard.Host
+	Metadata  *Tracker
+	Lingering *Lingering
+	// Activity is told of each client that asks for its map.
+	Activity *fitness.Activity
+
+	nodes atomic.Pointer[knownNodes]
+}
+
 func broker(m *format.Statement) wire.Broker {
 	return wire.Broker{ID: m.Broker, Host: m.Host, Port: m.Port, Zone: m.Zone}
 }
 
-func (n *Node) ClusterID() string { return n.clusterID }
-func (n *Node) Self() wire.Broker { return broker(&n.self) }
+func (t *Table) ClusterID() string { return t.ID }
+func (t *Table) Self() wire.Broker { return broker(t.Node) }
 
 func brokers(nodes []*format.Statement) (all []wire.Broker) {
 	for _, m := range nodes {
@@ -30,15 +52,15 @@ func brokers(nodes []*format.Statement) (all []wire.Broker) {
 	return all
 }
 
-func (n *Node) Brokers() []wire.Broker { return brokers(n.cluster.View().Brokers) }
+func (t *Table) Brokers() []wire.Broker { return brokers(t.Cluster.View().Brokers) }
 
-func (n *Node) Deputies(lane format.LaneID) []wire.Broker {
-	return brokers(n.cluster.View().Deputies(lane))
+func (t *Table) Deputies(lane format.LaneID) []wire.Broker {
+	return brokers(t.Cluster.View().Deputies(lane))
 }
 
-func (n *Node) Nodes() steer.Nodes {
-	view := n.cluster.View()
-	if known := n.nodes.Load(); known != nil && known.serial == view.Serial {
+func (t *Table) Nodes() steer.Nodes {
+	view := t.Cluster.View()
+	if known := t.nodes.Load(); known != nil && known.serial == view.Serial {
 		return known.Nodes
 	}
 	nodes := steer.Nodes{Brokers: brokers(view.Brokers), Silent: view.Silent, LeaderEpoch: func(p format.Partition) int32 {
@@ -57,7 +79,7 @@ func (n *Node) Nodes() steer.Nodes {
 			nodes.Crews = append(nodes.Crews, crew(maps, format.LaneID(lane)))
 		}
 	}
-	n.nodes.Store(&knownNodes{nodes, view.Serial})
+	t.nodes.Store(&knownNodes{nodes, view.Serial})
 	return nodes
 }
 
@@ -86,52 +108,52 @@ func crew(view *routing.View, lane format.LaneID) steer.Crew {
 	return k
 }
 
-func (n *Node) Leader(p format.Partition) (wire.Broker, int32, bool) {
-	owner, leaderEpoch := n.cluster.View().Leader(p)
+func (t *Table) Leader(p format.Partition) (wire.Broker, int32, bool) {
+	owner, leaderEpoch := t.Cluster.View().Leader(p)
 	if owner == nil {
 		return wire.Broker{}, leaderEpoch, false
 	}
 	return broker(owner), leaderEpoch, true
 }
 
-func (n *Node) Server(topic *catalog.Topic, index int32) (wire.Broker, int32, bool) {
-	server, leaderEpoch := n.cluster.View().Server(format.Partition{Topic: topic.ID, Index: index}, topic.Lanes[index])
+func (t *Table) Server(topic *catalog.Topic, index int32) (wire.Broker, int32, bool) {
+	server, leaderEpoch := t.Cluster.View().Server(format.Partition{Topic: topic.ID, Index: index}, topic.Lanes[index])
 	if server == nil {
 		return wire.Broker{}, leaderEpoch, false
 	}
 	return broker(server), leaderEpoch, true
 }
 
-func (n *Node) Interim(p format.Partition) (wire.Broker, int32, bool) {
-	interim, leaderEpoch := n.cluster.View().Interim(p)
+func (t *Table) Interim(p format.Partition) (wire.Broker, int32, bool) {
+	interim, leaderEpoch := t.Cluster.View().Interim(p)
 	if interim == nil {
 		return wire.Broker{}, leaderEpoch, false
 	}
 	return broker(interim), leaderEpoch, true
 }
 
-func (n *Node) LaneOf(p format.Partition) (format.LaneID, bool) {
-	place, known := n.cluster.View().Partition(p)
+func (t *Table) LaneOf(p format.Partition) (format.LaneID, bool) {
+	place, known := t.Cluster.View().Partition(p)
 	return place.Lane, known
 }
 
-func (n *Node) CrewOf(p format.Partition) (format.LaneID, bool) {
-	place, known := n.cluster.View().Places[p]
+func (t *Table) CrewOf(p format.Partition) (format.LaneID, bool) {
+	place, known := t.Cluster.View().Places[p]
 	return place.Lane, known
 }
 
-func (n *Node) InCrew(lane format.LaneID) bool { return n.cluster.View().InCrew(lane) }
+func (t *Table) InCrew(lane format.LaneID) bool { return t.Cluster.View().InCrew(lane) }
 
-func (n *Node) Map(client compat.Client) steer.Map {
-	n.noteClient()
-	if view := n.cluster.View(); !view.SameForAll() {
+func (t *Table) Map(client compat.Client) steer.Map {
+	t.Activity.Note()
+	if view := t.Cluster.View(); !view.SameForAll() {
 		return clientMap{view.Map(routing.Client(client))}
 	}
 	return nil
 }
 
-func (n *Node) WideNodes(client compat.Client) []int32 {
-	return n.cluster.View().WideNodes(routing.Client(client))
+func (t *Table) WideNodes(client compat.Client) []int32 {
+	return t.Cluster.View().WideNodes(routing.Client(client))
 }
 
 // A clientMap is a [steer.Map].
@@ -151,20 +173,26 @@ func (c clientMap) Picked() (brokers []wire.Broker) {
 	return brokers
 }
 
-func (n *Node) Forwards() bool { return forward.ViewRoutes{View: n.cluster.View()}.Forwards() }
+func (t *Table) Forwards() bool { return forward.ViewRoutes{View: t.Cluster.View()}.Forwards() }
 
-func (n *Node) RoutesVersion() uint64 { return n.cluster.View().Serial }
-
-func (n *Node) AwaitOwners(ctx context.Context) { n.awaitBriefly(ctx, (*routing.View).Settled) }
-
-func (n *Node) AwaitServers(ctx context.Context) {
-	n.awaitBriefly(ctx, func(v *routing.View) bool { return !v.Awaited })
+func (t *Table) Lingers() bool {
+	return forward.ViewRoutes{View: t.Cluster.View(), Lingering: t.Lingering.Takes()}.Lingers()
 }
 
-func (n *Node) awaitBriefly(ctx context.Context, satisfied func(*routing.View) bool) {
-	if !satisfied(n.cluster.View()) {
+func (t *Table) InDoubt() bool { return t.Metadata.InDoubt() }
+
+func (t *Table) RoutesVersion() uint64 { return t.Cluster.View().Serial }
+
+func (t *Table) AwaitOwners(ctx context.Context) { t.awaitBriefly(ctx, (*routing.View).Settled) }
+
+func (t *Table) AwaitServers(ctx context.Context) {
+	t.awaitBriefly(ctx, func(v *routing.View) bool { return !v.Awaited })
+}
+
+func (t *Table) awaitBriefly(ctx context.Context, satisfied func(*routing.View) bool) {
+	if !satisfied(t.Cluster.View()) {
 		ctx, cancel := context.WithTimeout(ctx, ownerWait)
 		defer cancel()
-		n.await(ctx, satisfied)
+		t.Cluster.Await(ctx, satisfied)
 	}
 }

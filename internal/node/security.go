@@ -1,7 +1,6 @@
 package node
 
 import (
-	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -95,72 +94,4 @@ func (n *Node) warnIfExposed(flag string, listener net.Listener, encrypted, take
 		n.logger.Warn("NO ENCRYPTION: this address can be overheard; see --tls-cert and --http-tls",
 			"flag", flag, "address", listener.Addr().String(), "passwords_in_clear", takesPasswords)
 	}
-}
-
-// admit secures the cluster if this is its first node to authenticate, and refuses to go on if the
-// node is too open for it. Nothing has been served so far, and the node has not joined.
-func (n *Node) admit(ctx context.Context) error {
-	if err := n.recordSecurity(ctx); err != nil {
-		return err
-	}
-	offered, policy := n.config.Security.offered(), n.catalog.Snapshot().Policy()
-	if err := n.catalog.Snapshot().Admits(offered); err != nil {
-		return err
-	}
-	cluster := policy.Security()
-	if len(offered.SuperUsers) > 0 && cluster.Authenticates() && !slices.Equal(offered.SuperUsers, cluster.SuperUsers) {
-		n.logger.Warn(`--super-users is ignored, since the cluster has its own; change those with "driftlog security set"`, "super_users", cluster.SuperUsers)
-	}
-	if offered.TLS && cluster.Authenticates() && !cluster.TLS {
-		n.logger.Warn(`nodes without TLS may still serve this cluster; once all have it, run "driftlog security set --require-tls"`)
-	}
-	if offered.Certificates && !cluster.ExactSubjects {
-		n.logger.Warn(`a certificate also has the rights of a subject with the same parts in another order; see "driftlog security set --help"`)
-	}
-	n.admitted.Store(true)
-	n.checkAdmission() // the catalog may have grown just now
-	return nil
-}
-
-// recordSecurity makes the node's flags the cluster's, if that has none.
-func (n *Node) recordSecurity(ctx context.Context) error {
-	offered := n.config.Security.offered()
-	offered.ExactSubjects = true
-	for offered.Authenticates() && !n.catalog.Snapshot().Policy().Security().Authenticates() {
-		err := n.catalog.ChangePolicy(ctx, func(p *auth.Policy) format.AccessChange { return p.SecuredBy(offered) })
-		if ctx.Err() != nil || err != nil && !errors.Is(err, context.DeadlineExceeded) {
-			return cmp.Or(err, ctx.Err())
-		}
-		if err == nil {
-			n.warnOfEarlierUsers()
-		}
-	}
-	return nil
-}
-
-func (n *Node) warnOfEarlierUsers() {
-	const maxNamed = 20
-	policy := n.catalog.Snapshot().Policy()
-	n.logger.Info("the cluster now requires authentication", "super_users", policy.Security().SuperUsers)
-	if users := policy.Users(); len(users) > 0 || policy.ACLs() > 0 {
-		n.logger.Warn("these users and ACLs are from before the cluster required authentication; if a node ever ran without it, "+
-			`anyone could have set the passwords: set them again with "driftlog user set --store", and read "driftlog acl list"`,
-			"users", len(users), "first_users", users[:min(len(users), maxNamed)], "acls", policy.ACLs())
-	}
-}
-
-// checkAdmission shuts a running node out, for good, once the catalog no longer admits it.
-func (n *Node) checkAdmission() {
-	if err := n.catalog.Snapshot().Admits(n.config.Security.offered()); err != nil && n.admitted.Swap(false) {
-		n.shutOut <- err
-	}
-}
-
-// ChangePolicy implements [auth.Keeper]. It returns once the nodes enforce the change.
-func (n *Node) ChangePolicy(ctx context.Context, plan func(*auth.Policy) format.AccessChange) error {
-	err := n.catalog.ChangePolicy(ctx, plan)
-	if err == nil {
-		n.awaitPlacement(ctx)
-	}
-	return err
 }

@@ -16,6 +16,7 @@ import (
 	"driftlog/internal/log/fold"
 	"driftlog/internal/pause"
 	"driftlog/internal/serve/feed"
+	"driftlog/internal/sleep"
 	"driftlog/internal/store/driver"
 	"driftlog/internal/timing"
 )
@@ -36,10 +37,10 @@ func (c idleOwner) vouches(t *testing.T) (vouched bool) {
 		must(t, elsewhere.Change(ctx, catalog.Create("payments", format.NewNonce(), 1, nil, func(int) int64 { return 0 })))
 
 		n, watch := assembleDeafNode(t, bucket), pause.NewWatch(time.Now)
-		n.source = feed.NewSource(n.View, watch, feed.NewMetrics(prometheus.NewRegistry(), n.metrics.crossZone.WithLabelValues("feed")))
+		n.owner.Feeds = feed.NewSource(n.cluster.View, watch, feed.NewMetrics(prometheus.NewRegistry(), n.metrics.crossZone.WithLabelValues("feed")))
 		state, err := fold.NewFollower(client, 0).TakeOver(ctx, n.self.ID, format.NewNonce())
 		must(t, err)
-		tasks.Go(func() { n.own(ctx, state) })
+		tasks.Go(func() { n.owner.Own(ctx, state) })
 		time.Sleep(100 * time.Millisecond)
 		if synctest.Wait(); c.replaced {
 			_, err := fold.NewFollower(client, 0).TakeOver(ctx, n.self.ID+1, format.NewNonce())
@@ -53,9 +54,9 @@ func (c idleOwner) vouches(t *testing.T) (vouched bool) {
 
 		near, far := net.Pipe()
 		defer near.Close()
-		tasks.Go(func() { defer far.Close(); n.source.Serve(ctx, 1, far) })
+		tasks.Go(func() { defer far.Close(); n.owner.Feeds.Serve(ctx, 1, far) })
 		tasks.Go(func() {
-			for err := error(nil); err == nil && sleep(ctx, 10*time.Millisecond); {
+			for err := error(nil); err == nil && sleep.For(ctx, 10*time.Millisecond); {
 				_, err = near.Write(feed.Ask{}.Encode())
 			}
 		})

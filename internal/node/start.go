@@ -28,7 +28,11 @@ import (
 	"driftlog/internal/log/laneio"
 	"driftlog/internal/log/tail"
 	"driftlog/internal/pause"
+	"driftlog/internal/serve/feed"
 	"driftlog/internal/serve/forward"
+	"driftlog/internal/serve/reading"
+	"driftlog/internal/serve/replica"
+	"driftlog/internal/sleep"
 	"driftlog/internal/store"
 	"driftlog/internal/store/driver"
 	"driftlog/internal/store/race"
@@ -36,13 +40,11 @@ import (
 )
 
 func newNode(config Config, machine Machine) *Node {
-	n := &Node{config: config, machine: machine, began: time.Now(), offers: map[format.LaneID]chan []byte{}, shutOut: make(chan error, 1)}
-	n.logger = slog.New(storedKeys{cmp.Or(config.Logger, slog.Default()).Handler(), n})
-	n.bucket.replaced = make(chan struct{})
-	n.verdict.reached, n.verdict.reach = context.WithCancel(context.Background())
+	n := &Node{config: config, machine: machine, began: time.Now(), shutOut: make(chan error, 1)}
+	n.logger = slog.New(n.keys.InLog(cmp.Or(config.Logger, slog.Default()).Handler()))
 	n.pauses = pause.NewWatch(machine.Now)
-	n.owned.Store(&map[format.LaneID]*laneio.Lane{})
-	n.askedAt.Store(int64(-servingWindow))
+	n.checks = NewWatch(WatchConfig{URL: config.Store, Keys: &n.keys, Pauses: n.pauses, Logger: n.logger})
+	n.heap.Shares, n.lingering.Now = config.memory(), n.now
 	n.registry, n.metrics = newMetrics(n)
 	return n
 }
@@ -53,13 +55,19 @@ func (n *Node) attach(bucket store.Bucket) (err error) {
 		return err
 	}
 	n.self.ID = format.NodeID(max(1, rand.Uint64()))
-	n.store = driver.NewDriver(bucket, driver.DriverOptions{Twins: n.config.Twins, Check: n.checkWrite, Hold: n.holdWrite, WonTwice: n.wonTwice, Metrics: n.registry, Logger: n.logger})
+	n.store = driver.NewDriver(bucket, driver.DriverOptions{Twins: n.config.Twins, Check: n.checkWrite, Hold: n.checks.HoldWrite, WonTwice: n.checks.WonTwice, Metrics: n.registry, Logger: n.logger})
+	n.checks.Store = n.store
 	n.budget = budget.New(n.config.Limits.FlushInterval, n.config.Twins, n.store)
 	n.catalog = catalog.New(hurriedGets{n.store, n.budget}, n.layout, func() {
-		n.checkAdmission()
+		n.metadata.CheckAdmission()
 		n.placeOnLanes()
 	}).ForNode(n.config.Security.offered())
-	n.catalog.MemoryBytes = int(n.config.memory().catalog)
+	n.catalog.MemoryBytes = int(n.config.memory().Catalog)
+	n.topics.Catalog = n.catalog
+	n.metadata = Tracker{
+		Self: n.self.ID, Catalog: n.catalog, Pauses: n.pauses, Security: n.config.Security.offered(),
+		Began: n.began, Serving: n.serving.Load, ShutOut: n.shutOut, Logger: n.logger,
+	}
 	promauto.With(n.registry).NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "driftlog_catalog_fullness", Help: "What the topics, users and ACLs take of their share of this node's memory. At 1 it adds no more.",
 	}, func() float64 { return float64(n.catalog.Snapshot().Bytes()) / float64(n.catalog.MemoryBytes) })
@@ -85,7 +93,7 @@ func (n *Node) checkWrite(r store.Request) error {
 	if r.Key == format.MarkKey && format.MarkIn(r.Body[0]) != "" {
 		return nil // it comes before there is a write version
 	}
-	err := format.InObject(r.Key, cmp.Or(format.DefaultBounds.Check(r.Body), n.WriteVersion().Check(r.Body[0])))
+	err := format.InObject(r.Key, cmp.Or(format.DefaultBounds.Check(r.Body), n.metadata.WriteVersion().Check(r.Body[0])))
 	if err != nil {
 		n.metrics.unreadableWrites.Inc()
 		n.logger.Error("did not write an object that could not be read back: please report this", "err", err)
@@ -101,7 +109,7 @@ func (n *Node) start(ctx context.Context, bucket store.Bucket) error {
 	}
 	if err == nil {
 		n.racer = n.newRacer(bucket)
-		err = n.waitFor("the catalog to take the cluster's security", func() error { return n.admit(ctx) })
+		err = n.waitFor("the catalog to take the cluster's security", func() error { return n.metadata.Admit(ctx) })
 	}
 	return err
 }
@@ -116,7 +124,7 @@ func (n *Node) prove(ctx context.Context, bucket store.Bucket) error {
 	for attempt := 0; ; attempt++ {
 		err := driver.Prove(ctx, bucket)
 		if unsafe, failed := errors.AsType[*race.Unsafe](err); failed {
-			return n.refuseStore(ctx, ownKey, unsafe)
+			return n.checks.RefuseStore(ctx, ownKey, unsafe)
 		}
 		if checker, has := bucket.(s3.Checker); err == nil && has && !checker.ChecksBodies() {
 			n.logger.Warn("the store does not check a put's CRC32C, so a segment that is damaged on its way there may be acknowledged")
@@ -130,7 +138,7 @@ func (n *Node) prove(ctx context.Context, bucket store.Bucket) error {
 		if n.stepFailed(err); attempt == 0 {
 			n.logger.Warn("waiting for the store; if this lasts, check --store and --s3-endpoint", "err", err)
 		}
-		sleep(ctx, driver.MaxBackoff)
+		sleep.For(ctx, driver.MaxBackoff)
 	}
 }
 
@@ -139,7 +147,7 @@ func (n *Node) assemble(ctx context.Context) error {
 	n.producerIDs = catalog.NewProducerIDs(store.Dated(n.store, n.store.Latest))
 	n.lanes = n.laneConfig(ctx)
 	n.shards = shard.NewHost(shard.Config{
-		StoreTime: n.store.Time, Skew: n.store.Skew, MaxBytes: int(n.config.memory().groups), Logger: n.logger,
+		StoreTime: n.store.Time, Skew: n.store.Skew, MaxBytes: int(n.config.memory().Groups), Logger: n.logger,
 		Elsewhere: n.shardsElsewhere,
 	})
 	n.assembleTenants()
@@ -149,7 +157,7 @@ func (n *Node) assemble(ctx context.Context) error {
 		return err
 	}
 	n.store.UseMark(mark, nil)
-	n.mark.Store(&mark)
+	n.keys.UseMark(mark)
 
 	var record format.Cluster
 	reads, readsCtx := errgroup.WithContext(ctx)
@@ -163,7 +171,7 @@ func (n *Node) assemble(ctx context.Context) error {
 	})
 	reads.Go(func() error {
 		for {
-			if err := n.refreshCatalog(readsCtx); !errors.Is(err, context.DeadlineExceeded) {
+			if err := n.metadata.Refresh(readsCtx); !errors.Is(err, context.DeadlineExceeded) {
 				return err
 			}
 		}
@@ -172,37 +180,37 @@ func (n *Node) assemble(ctx context.Context) error {
 		return err
 	}
 	n.clusterID, n.secret = base64.RawURLEncoding.EncodeToString(record.ID[:]), record.PeerSecret
-	n.bucket.checkedAt.Store(new(time.Now()))
+	n.checks.Expect(n.clusterID, n.secret)
 	return n.assembleCluster()
 }
 
 func (n *Node) assembleCluster() (err error) {
-	n.forwarded = forward.NewServer(n.appendToLane, n.config.memory().forwarded)
+	n.forwarded = forward.NewServer(n.owned.Append, n.config.memory().Forwarded)
 	n.cluster, err = cluster.New(cluster.Config{
 		Self: n.self, PeerSecret: n.secret, Listener: n.listeners.peer, Dial: n.machine.Dial, Pauses: n.pauses,
-		Build: format.Build{Newest: format.Newest, Offered: n.config.Security.offered()}, WriteVersion: n.WriteVersion,
-		Store: n.store, Logger: n.logger, Metrics: n.registry, Local: n.local, Offered: n.offered, CallSelf: n.callSelf, Compute: n.machine.Compute,
+		Build: format.Build{Newest: format.Newest, Offered: n.config.Security.offered()}, WriteVersion: n.metadata.WriteVersion,
+		Store: n.store, Logger: n.logger, Metrics: n.registry, Local: n.local, Offered: n.follower.Offer, CallSelf: n.callSelf, Compute: n.machine.Compute,
 		Report:   func(chore string) func(func() error) error { return n.lanes.Metrics.Watch(chore, n.logger).Round },
 		Released: func(head []byte) { n.ownerships.TakeRelease(head) },
 		Services: map[mesh.Service]mesh.Handler{
 			mesh.Feed:   func(ctx context.Context, caller format.NodeID, conn net.Conn) { n.source.Serve(ctx, caller, conn) },
-			mesh.Report: mesh.Answer(n.report),
-			mesh.Spans:  mesh.Answer(n.spans),
-			mesh.Browse: mesh.Answer(n.browse),
+			mesh.Report: mesh.Answer(n.monitor.Report),
+			mesh.Spans:  mesh.Answer(n.monitor.OwnSpans),
+			mesh.Browse: mesh.Answer(n.monitor.BrowseHere),
 
-			racing.Service:  func(ctx context.Context, caller format.NodeID, conn net.Conn) { n.racer.Serve(ctx, caller, conn) },
-			forward.Service: n.forwarded.Serve,
-			deputyService:   n.deputyServer().Serve,
-			partsService:    n.courier.Serve,
-			deleteService:   mesh.Answer(n.deleteForPeer),
-			rollService:     mesh.Answer(n.describeProducersForPeer),
+			racing.Service:   func(ctx context.Context, caller format.NodeID, conn net.Conn) { n.racer.Serve(ctx, caller, conn) },
+			forward.Service:  n.forwarded.Serve,
+			deputyService:    n.deputyServer().Serve,
+			partsService:     n.courier.Serve,
+			DeleteService:    mesh.Answer(n.owners.DeleteForPeer),
+			ProducersService: mesh.Answer(n.owners.DescribeProducersForPeer),
 
-			mesh.Catalog:     mesh.Answer(n.lendCatalog),
+			mesh.Catalog:     mesh.Answer(n.metadata.Lend),
 			mesh.CatalogSlot: mesh.Answer(n.catalog.ReadSlot),
-			mesh.Image:       mesh.Answer(n.lendImage),
-			mesh.Seen:        mesh.Answer(n.tellSeen),
-			mesh.Time:        mesh.Answer(n.tellTime),
-			mesh.PackTrial:   mesh.Answer(n.packs.witness),
+			mesh.Image:       mesh.Answer(n.images.Lend),
+			mesh.Seen:        mesh.Answer(n.follower.TellSeen),
+			mesh.Time:        mesh.Answer(n.clock.TellTime),
+			mesh.PackTrial:   mesh.Answer(n.packs.Witness),
 		},
 	})
 	if err != nil {
@@ -215,25 +223,62 @@ func (n *Node) assembleCluster() (err error) {
 		Update: n.cluster.Update, Offer: n.cluster.Offer, SendRelease: n.cluster.SendRelease,
 		Shards: n.shards, Now: n.now, Logger: n.logger, Catalog: func() lane.Catalog { return n.catalog.Snapshot() },
 	}
+	n.joinParts()
 	return nil
 }
 
 func (n *Node) laneConfig(ctx context.Context) laneio.Config {
 	memory := n.config.memory()
 	limits := n.config.Limits
-	limits.RouteBytes = int(memory.routes)
-	tail := tail.New(n.store, memory.tail, n.logger)
-	n.packs.Client, n.packs.latency = n.store, func() time.Duration { return n.store.Health().Latency }
-	index := archive.Index{Client: &n.packs, Cache: archive.NewIndexCache(memory.index), Chunks: newSharedMemory(memory.seeks)}
-	cold := archive.NewReader(ctx, index, memory.cold)
+	limits.RouteBytes = int(memory.Routes)
+	tail := tail.New(n.store, memory.Tail, n.logger)
+	n.packs.Client, n.packs.Latency = n.store, func() time.Duration { return n.store.Health().Latency }
+	index := archive.Index{Client: &n.packs, Cache: archive.NewIndexCache(min(memory.Index, archive.IndexCacheBytes)), Chunks: NewSharedMemory(memory.Seeks)}
+	cold := archive.NewReader(ctx, index, memory.Cold)
 	promauto.With(n.registry).NewCounterFunc(prometheus.CounterOpts{
 		Name: "driftlog_store_hurried_puts_total", Help: "Puts beyond the node's budget, for group members that wait on their commits.",
 	}, func() float64 { return float64(n.budget.HurriedPuts()) })
 	return laneio.Config{
-		Store: n.store, Tail: tail, Cold: cold, Topics: n,
+		Store: n.store, Tail: tail, Cold: cold, Topics: &n.topics,
 		Metrics: laneio.NewMetrics(n.registry, tail, cold), Limits: limits, Logger: n.logger,
 		Budget: n.budget, Send: n.sendMessages, RootBytes: n.rootBytes,
 
-		Recaller: laneio.NewRecaller(n.store, memory.spills), Cleaner: laneio.NewCleaner(memory.pass),
+		Recaller: laneio.NewRecaller(n.store, memory.Spills), Cleaner: laneio.NewCleaner(memory.Pass),
 	}
+}
+
+func (n *Node) placeOnLanes() {
+	for _, l := range n.owned.All() {
+		l.Place(n.catalog.Snapshot())
+	}
+}
+
+func (n *Node) checkpointCatalog(ctx context.Context) {
+	watch := n.lanes.Metrics.Watch("catalog-checkpoint", n.logger)
+	defer watch.Close()
+	n.catalog.KeepCheckpoints(ctx, watch.Round)
+}
+
+func (n *Node) assembleReads() {
+	metrics := feed.NewMetrics(n.registry, n.metrics.crossZone.WithLabelValues("feed"))
+	n.source = feed.NewSource(n.cluster.View, n.pauses, metrics)
+	n.replicas = replica.New(replica.Config{
+		Cluster: n.cluster, Lanes: &n.lanes, Pauses: n.pauses, MaxLeaps: n.config.maxLeaps(), Feeds: metrics, Registry: n.registry,
+		Owned: n.owned.Lane,
+	})
+	n.reads = &reading.Router{
+		View: n.cluster.View, Topic: n.topics.TopicByID, Lanes: &n.lanes, Replicas: n.replicas, Pauses: n.pauses, Stacks: NewSharedMemory(n.config.memory().Stacks),
+		Owned: n.owned.All, Activity: &n.activity,
+	}
+}
+
+// newRacer keeps the node from any work until the Racer admits it.
+func (n *Node) newRacer(bucket store.Bucket) *racing.Racer {
+	n.cluster.Update(func(c *cluster.Core) { c.HoldBack(true) })
+	return racing.New(racing.Config{
+		Bucket: bucket, Client: n.store, Latency: func() time.Duration { return n.store.Health().Latency },
+		View: n.cluster.View, Call: n.cluster.Mesh.Call, Founding: n.catalog.Snapshot().Lanes() == 0, MayWrite: n.checks.HoldWrite,
+		Admit:   func() { n.cluster.Update(func(c *cluster.Core) { c.HoldBack(false) }) },
+		Condemn: n.checks.Condemn, Logger: n.logger,
+	})
 }

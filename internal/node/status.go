@@ -9,9 +9,10 @@ import (
 	"driftlog/internal/format"
 )
 
-func (n *Node) status(topics []*catalog.Topic) format.ClusterStatus {
-	status := statusOf(n.View(), topics)
-	status.WriteVersion = n.WriteVersion()
+// Status lists the nodes, and says what has no owner.
+func (t *Table) Status(topics []*catalog.Topic) format.ClusterStatus {
+	status := statusOf(t.Cluster.View(), topics)
+	status.WriteVersion = t.Metadata.WriteVersion()
 	return status
 }
 

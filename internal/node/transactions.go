@@ -11,7 +11,6 @@ import (
 	"driftlog/internal/coordinator/courier"
 	"driftlog/internal/coordinator/transaction"
 	"driftlog/internal/format"
-	"driftlog/internal/log/laneio"
 	"driftlog/internal/log/part"
 	"driftlog/internal/serve/forward"
 )
@@ -21,17 +20,19 @@ const partsService mesh.Service = "driftlog-parts"
 
 func (n *Node) newCourier() *courier.Courier {
 	return courier.New(courier.Config{
-		Self: n.self.ID, Deliver: n.deliverMessages,
+		Self: n.self.ID, Deliver: n.recipients.Deliver,
 		Owner: func(m part.Message) *format.Statement {
 			if shard, ok := m.Shard(); ok {
-				return n.View().ShardOwner(shard)
+				return n.cluster.View().ShardOwner(shard)
 			}
-			return forward.ViewRoutes{View: n.View()}.Destination(m.Part.Partition).Owner
+			return forward.ViewRoutes{View: n.cluster.View()}.Destination(m.Part.Partition).Owner
 		},
 		Dial: func(ctx context.Context, owner *format.Statement) (net.Conn, error) {
 			return n.cluster.Mesh.Call(ctx, owner, partsService)
 		},
-		Errand: func(to format.NodeID, messages []byte) { n.cluster.Mesh.SendErrand(n.View().Nodes, to, messages) },
+		Errand: func(to format.NodeID, messages []byte) {
+			n.cluster.Mesh.SendErrand(n.cluster.View().Nodes, to, messages)
+		},
 	})
 }
 
@@ -39,7 +40,7 @@ func (n *Node) newTransactions() *transaction.Coordinator {
 	ended := n.metrics.transactions
 	commits, aborts, fences := ended.WithLabelValues("committed"), ended.WithLabelValues("aborted"), ended.WithLabelValues("fenced")
 	return transaction.NewCoordinator(n.shards, transaction.Config{
-		Send: n.courier.Send, TopicDeleted: n.TopicDeleted, Deputy: n.deputy, Lists: n.listsShard,
+		Send: n.courier.Send, TopicDeleted: n.topics.TopicDeleted, Deputy: n.deputy, Lists: n.listsShard,
 		Ended: func(committed, fenced bool) {
 			switch {
 			case committed:
@@ -67,32 +68,6 @@ func (n *Node) sendMessages(messages []part.Message) {
 func (n *Node) hangUpOn(producerID int64) {
 	if server := n.server.Load(); server != nil {
 		server.HangUpOn(producerID)
-	}
-}
-
-// deliverMessages gives each lane and each tenant of a shard its messages at once.
-func (n *Node) deliverMessages(messages []part.Message) {
-	var forIDs, forGroups [format.Shards][]part.Message
-	forLanes := map[*laneio.Lane][]part.Message{}
-	for _, m := range messages {
-		if shard, ok := m.Shard(); m.Kind.ToShard() {
-			forIDs[shard] = append(forIDs[shard], m)
-		} else if ok {
-			forGroups[shard] = append(forGroups[shard], m)
-		} else if l := n.reads.Owner(m.Part.Partition); l != nil {
-			forLanes[l] = append(forLanes[l], m)
-		}
-	}
-	for l, share := range forLanes {
-		l.Hear(share)
-	}
-	for shard := range format.Shard(format.Shards) {
-		if len(forIDs[shard]) > 0 {
-			n.transactions.Hear(shard, forIDs[shard]...)
-		}
-		if len(forGroups[shard]) > 0 {
-			n.groups.Hear(shard, forGroups[shard]...)
-		}
 	}
 }
 

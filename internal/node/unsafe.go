@@ -4,92 +4,71 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"sync"
-	"time"
 
-	"driftlog/internal/cluster"
-	"driftlog/internal/cluster/racing"
 	"driftlog/internal/format"
 	"driftlog/internal/log/chain"
+	"driftlog/internal/sleep"
 	"driftlog/internal/store"
 	"driftlog/internal/store/race"
+	"driftlog/internal/timing"
 )
 
 // This file is what a node does about a store whose put-if-absent is not atomic. One that has proof stops for good, and records
 // the proof in the bucket, where it stops every other node until an operator removes it. See journal/bugs/unsafe-stores.md.
 
-// A verdict is the proof, once the node has any.
-type verdict struct {
-	// reached ends when unsafe is set.
-	reached context.Context
-	reach   context.CancelFunc
-	once    sync.Once
-	unsafe  *race.Unsafe
-}
-
-func (n *Node) condemn(unsafe *race.Unsafe) {
-	n.verdict.once.Do(func() {
-		n.verdict.unsafe = unsafe
-		n.verdict.reach()
+// Condemn takes proof against the store. Only the first counts.
+func (w *Watch) Condemn(unsafe *race.Unsafe) {
+	w.once.Do(func() {
+		w.unsafe = unsafe
+		w.reach()
 	})
 }
 
-// recordVerdict leaves a record that the node has only read as it is.
-func (n *Node) recordVerdict(ctx context.Context, key string, unsafe *race.Unsafe) {
+// RecordVerdict leaves a record that the node has only read as it is.
+func (w *Watch) RecordVerdict(ctx context.Context, key string, unsafe *race.Unsafe) {
 	if unsafe.Key != "" {
 		return
 	}
-	if err := race.Record(ctx, n.store, key, unsafe.Evidence); err != nil {
-		n.logger.Error("could not record that the store is unsafe; stop every node", "err", err)
+	if err := race.Record(ctx, w.Store, key, unsafe.Evidence); err != nil {
+		w.Logger.Error("could not record that the store is unsafe; stop every node", "err", err)
 	}
 }
 
-// refuseStore ends a start.
-func (n *Node) refuseStore(ctx context.Context, key string, unsafe *race.Unsafe) error {
+// RefuseStore ends a start.
+func (w *Watch) RefuseStore(ctx context.Context, key string, unsafe *race.Unsafe) error {
 	ctx, cancel := context.WithTimeout(ctx, store.Patience)
 	defer cancel()
-	n.recordVerdict(ctx, key, unsafe)
+	w.RecordVerdict(ctx, key, unsafe)
 	return unsafe
 }
 
-// newRacer keeps the node from any work until the Racer admits it.
-func (n *Node) newRacer(bucket store.Bucket) *racing.Racer {
-	n.cluster.Update(func(c *cluster.Core) { c.HoldBack(true) })
-	return racing.New(racing.Config{
-		Bucket: bucket, Client: n.store, Latency: func() time.Duration { return n.store.Health().Latency },
-		View: n.cluster.View, Call: n.cluster.Mesh.Call, Founding: n.catalog.Snapshot().Lanes() == 0, MayWrite: n.holdWrite,
-		Admit:   func() { n.cluster.Update(func(c *cluster.Core) { c.HoldBack(false) }) },
-		Condemn: n.condemn, Logger: n.logger,
-	})
-}
-
-// watchVerdict is how a node learns what another has proved.
-func (n *Node) watchVerdict(ctx context.Context) {
-	for more := true; more; more = sleep(ctx, pollInterval) {
-		err := race.Recorded(ctx, store.Impatient(n.store), store.Live, format.UnsafeStoreKey)
+// WatchVerdict is how a node learns what another has proved.
+func (w *Watch) WatchVerdict(ctx context.Context) {
+	for more := true; more; more = sleep.For(ctx, timing.Poll) {
+		err := race.Recorded(ctx, store.Impatient(w.Store), store.Live, format.UnsafeStoreKey)
 		if unsafe, recorded := errors.AsType[*race.Unsafe](err); recorded {
-			n.condemn(unsafe)
+			w.Condemn(unsafe)
 		}
 	}
 }
 
-// wonTwice is [driver.DriverOptions.WonTwice].
-func (n *Node) wonTwice(key string) {
-	ctx, cancel := context.WithTimeout(n.verdict.reached, store.LongPatience)
+// WonTwice is [driver.DriverOptions.WonTwice].
+func (w *Watch) WonTwice(key string) {
+	ctx, cancel := context.WithTimeout(w.reached, store.LongPatience)
 	defer cancel()
-	if chain.NeverDeleted(ctx, n.store, key) {
-		n.condemnOwnBucket(ctx, fmt.Sprintf("it let two puts with If-None-Match: * win %s", n.storedKey(key)))
+	if chain.NeverDeleted(ctx, w.Store, key) {
+		w.condemnOwnBucket(ctx, fmt.Sprintf("it let two puts with If-None-Match: * win %s", w.Keys.Key(key)))
 	}
 }
 
-// checkLostLane looks for a successor that was given what this node had won. That may take a moment to open its epoch.
-func (n *Node) checkLostLane(ctx context.Context, tip chain.Tip) {
+// CheckLostLane looks for a successor that was given what this node had won. That may take a moment to open its epoch.
+func (w *Watch) CheckLostLane(ctx context.Context, tip chain.Tip) {
 	ctx, cancel := context.WithTimeout(ctx, store.Patience)
 	defer cancel()
-	for more := true; more; more = sleep(ctx, store.RetrySoon) {
-		key, known := tip.Usurped(ctx, n.store)
+	for more := true; more; more = sleep.For(ctx, store.RetrySoon) {
+		key, known := tip.Usurped(ctx, w.Store)
 		if key != "" {
-			n.condemnOwnBucket(ctx, fmt.Sprintf("it told one node that it had won %s, and let another write there", n.storedKey(key)))
+			w.condemnOwnBucket(ctx, fmt.Sprintf("it told one node that it had won %s, and let another write there", w.Keys.Key(key)))
 		}
 		if known {
 			return
@@ -98,19 +77,12 @@ func (n *Node) checkLostLane(ctx context.Context, tip chain.Tip) {
 }
 
 // condemnOwnBucket first makes sure that the bucket has not been emptied, after which any key can be won again.
-func (n *Node) condemnOwnBucket(ctx context.Context, evidence string) {
-	if n.bucket.checkedAt.Load() == nil {
+func (w *Watch) condemnOwnBucket(ctx context.Context, evidence string) {
+	if w.checkedAt.Load() == nil {
 		return // the node does not know its cluster yet, and has its races ahead of it
 	}
-	got := store.Do(ctx, n.store, store.Request{Op: store.Get, Class: store.Live, Key: format.ClusterKey})
-	if record, err := store.Decode(got, format.DecodeCluster); err == nil && record.PeerSecret == n.secret {
-		n.condemn(&race.Unsafe{Evidence: evidence})
+	got := store.Do(ctx, w.Store, store.Request{Op: store.Get, Class: store.Live, Key: format.ClusterKey})
+	if record, err := store.Decode(got, format.DecodeCluster); err == nil && record.PeerSecret == w.secret {
+		w.Condemn(&race.Unsafe{Evidence: evidence})
 	}
-}
-
-func (n *Node) storedKey(key string) string {
-	if mark := n.mark.Load(); mark != nil {
-		return mark.Stored(key)
-	}
-	return key
 }

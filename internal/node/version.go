@@ -15,46 +15,46 @@ import (
 const reminderInterval = 10 * time.Minute
 
 // WriteVersion is the cluster's, as far as this node knows. A lane may tell of a raise before the catalog does.
-func (n *Node) WriteVersion() format.Version {
-	return max(n.catalog.Snapshot().WriteVersion(), format.Version(n.versionSeen.Load()))
+func (t *Tracker) WriteVersion() format.Version {
+	return max(t.Catalog.Snapshot().WriteVersion(), format.Version(t.versionSeen.Load()))
 }
 
-func (n *Node) noteVersion(v format.Version) {
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	n.versionSeen.Store(max(n.versionSeen.Load(), uint32(v)))
+func (t *Tracker) NoteVersion(v format.Version) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.versionSeen.Store(max(t.versionSeen.Load(), uint32(v)))
 }
 
-// awaitRaise reminds the operator until the write version is the newest.
-func (n *Node) awaitRaise(ctx context.Context) {
-	if !n.await(ctx, func(*routing.View) bool { return n.catalog.Snapshot().Slots() > 0 }) { // its first slot says where it begins
+// AwaitRaise reminds the operator until the write version is the newest.
+func (t *Tracker) AwaitRaise(ctx context.Context) {
+	if !t.Cluster.Await(ctx, func(*routing.View) bool { return t.Catalog.Snapshot().Slots() > 0 }) { // its first slot says where it begins
 		return
 	}
-	for was := n.catalog.Snapshot().WriteVersion(); was < format.Newest; {
-		n.logger.Warn(`the write version is older than this build's; once every node has the build and you will not go back, run "driftlog upgrade"`,
+	for was := t.Catalog.Snapshot().WriteVersion(); was < format.Newest; {
+		t.Logger.Warn(`the write version is older than this build's; once every node has the build and you will not go back, run "driftlog upgrade"`,
 			"write_version", was, "newest", format.Newest, "until_then", strings.Join(was.Drawbacks(), "; "))
 		waiting, cancel := context.WithTimeout(ctx, reminderInterval)
-		raised := n.await(waiting, func(*routing.View) bool { return n.catalog.Snapshot().WriteVersion() > was })
+		raised := t.Cluster.Await(waiting, func(*routing.View) bool { return t.Catalog.Snapshot().WriteVersion() > was })
 		if cancel(); ctx.Err() != nil {
 			return
 		}
 		if !raised {
 			continue
 		}
-		was = n.catalog.Snapshot().WriteVersion()
-		n.logger.Info("the write version has been raised", "write_version", was)
+		was = t.Catalog.Snapshot().WriteVersion()
+		t.Logger.Info("the write version has been raised", "write_version", was)
 	}
 }
 
-// refreshCatalog shuts the node out, for good, if the catalog goes on in a version that it cannot read.
-func (n *Node) refreshCatalog(ctx context.Context) error {
-	began := n.now()
-	err := explainTooOld(n.catalog.Refresh(ctx))
+// Refresh shuts the node out, for good, if the catalog goes on in a version that it cannot read.
+func (t *Tracker) Refresh(ctx context.Context) error {
+	began := t.now()
+	err := explainTooOld(t.Catalog.Refresh(ctx))
 	if err == nil {
-		n.confirm(began)
+		t.confirm(began)
 	}
-	if errors.Is(err, format.ErrTooNew) && n.admitted.Swap(false) {
-		n.shutOut <- err
+	if errors.Is(err, format.ErrTooNew) && t.admitted.Swap(false) {
+		t.ShutOut <- err
 	}
 	return err
 }

@@ -9,6 +9,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"driftlog/internal/auth"
 )
 
 // These bound the memory that the HTTP port's visitors take.
@@ -24,6 +26,9 @@ const (
 	// sendTimeout is how long a visitor may take to read an answer.
 	sendTimeout = 5 * time.Second
 )
+
+// maxHeaderBytes is ample for a browser, and little for a stranger to make us hold.
+const maxHeaderBytes = 16 << 10
 
 type visitors struct {
 	mu     sync.Mutex
@@ -110,8 +115,8 @@ func (l *weighingListener) addBulky(c *weighedConn) (oldest *weighedConn) {
 	return oldest
 }
 
-// inTurns has visitors wait for one of maxAnswers turns.
-func inTurns(next http.Handler) http.Handler {
+// InTurns has visitors wait for one of maxAnswers turns.
+func InTurns(next http.Handler) http.Handler {
 	turns := make(chan struct{}, maxAnswers)
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		select {
@@ -136,3 +141,14 @@ func (w *hurriedWriter) Write(p []byte) (int, error) {
 	}
 	return w.ResponseWriter.Write(p)
 }
+
+// NewServer gives a stranger no longer for a body than for its headers.
+func NewServer(handler http.Handler) *http.Server {
+	return &http.Server{
+		Handler: handler, ReadTimeout: auth.LoginTimeout, IdleTimeout: time.Minute, MaxHeaderBytes: maxHeaderBytes,
+		ConnState: (&visitors{places: map[net.Conn]*list.Element{}}).note,
+	}
+}
+
+// Limit bounds the memory that unfinished requests take, for a server from [NewServer]. It goes below any TLS.
+func Limit(listener net.Listener) net.Listener { return &weighingListener{Listener: listener} }

@@ -8,8 +8,8 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"driftlog/internal/sleep"
 	"driftlog/internal/store"
-	"driftlog/internal/store/driver"
 	"driftlog/internal/timing"
 )
 
@@ -35,7 +35,7 @@ func (n *Node) waitFor(awaited string, do func() error) error {
 	defer warnings.Wait()
 	defer done()
 	warnings.Go(func() {
-		for wait := timing.Request; sleep(ctx, wait); wait = store.ComplaintInterval {
+		for wait := timing.Request; sleep.For(ctx, wait); wait = store.ComplaintInterval {
 			n.logger.Warn("still starting", "waiting_for", awaited, "after", n.now().Round(time.Second), "why", n.storeTrouble(true))
 		}
 	})
@@ -59,9 +59,7 @@ func (n *Node) storeTrouble(withError bool) string {
 		return ""
 	}
 	oldest, _ := n.store.Oldest(store.Flush)
-	if mark := n.mark.Load(); mark != nil {
-		oldest.Key = driver.StoredKeysIn(oldest.Key, *mark)
-	}
+	oldest.Key = n.keys.InText(oldest.Key)
 	switch {
 	case oldest.Age < time.Second:
 		return ""
@@ -87,4 +85,18 @@ func (c hindranceCollector) Collect(metrics chan<- prometheus.Metric) {
 		reason, seconds = h.reason, time.Since(h.since).Seconds()
 	}
 	metrics <- prometheus.MustNewConstMetric(notServingDesc, prometheus.GaugeValue, seconds, reason)
+}
+
+// watchForPauses keeps an idle process from looking like a paused one.
+func (n *Node) watchForPauses() (stop func()) {
+	ctx, stop := context.WithCancel(context.Background())
+	go func() {
+		for known := (time.Time{}); sleep.For(ctx, timing.Tick); {
+			if wokeAt := n.pauses.WokeAt(); wokeAt.After(known) {
+				known = wokeAt
+				n.logger.Warn("this process was paused, so requests from before now will change nothing")
+			}
+		}
+	}()
+	return stop
 }

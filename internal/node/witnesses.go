@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"driftlog/internal/cluster"
 	"driftlog/internal/cluster/mesh"
 	"driftlog/internal/format"
 	"driftlog/internal/log/chain"
@@ -74,18 +75,20 @@ func (w *witnesses) ask(ctx context.Context, id format.LaneID, peers []*format.S
 	}
 }
 
-func (n *Node) askSeen(ctx context.Context, peer *format.Statement, id format.LaneID) (format.Position, error) {
-	return ask(ctx, n, peer, mesh.Seen, n.tellSeen, id)
+// AskSeen asks a peer how far it has seen a lane.
+func (f *Follower) AskSeen(ctx context.Context, peer *format.Statement, id format.LaneID) (format.Position, error) {
+	return cluster.Ask(ctx, f.Cluster, peer, mesh.Seen, f.TellSeen, id)
 }
 
 // seen is the slot after the newest that this node knows to be committed, unless it owns the lane.
-func (n *Node) seen(id format.LaneID) format.Position {
-	return n.witnesses.note(id, n.replicas.Reached(id))
+func (f *Follower) seen(id format.LaneID) format.Position {
+	return f.witnesses.note(id, f.Replicas.Reached(id))
 }
 
-func (n *Node) tellSeen(_ context.Context, id format.LaneID) (format.Position, error) {
-	if l := (*n.owned.Load())[id]; l != nil {
-		l.Inspect(func(state *fold.State) { n.witnesses.note(id, state.Next) })
+// TellSeen answers AskSeen.
+func (f *Follower) TellSeen(_ context.Context, id format.LaneID) (format.Position, error) {
+	if l := f.Owned.Lane(id); l != nil {
+		l.Inspect(func(state *fold.State) { f.witnesses.note(id, state.Next) })
 	}
-	return n.seen(id), nil
+	return f.seen(id), nil
 }

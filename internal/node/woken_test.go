@@ -19,6 +19,7 @@ import (
 	"driftlog/internal/log/lane"
 	"driftlog/internal/pause"
 	"driftlog/internal/serve/feed"
+	"driftlog/internal/sleep"
 	"driftlog/internal/store/driver"
 )
 
@@ -35,10 +36,10 @@ func TestAnOwnerThatWakesSaysThatThereIsNothingMoreOnlyIfItStillOwnsTheLane(t *t
 		state, err := fold.NewFollower(client, 0).TakeOver(ctx, n.self.ID, format.NewNonce())
 		must(t, err)
 		var tasks sync.WaitGroup
-		tasks.Go(func() { n.own(ctx, state) })
-		n.await(ctx, func(v *routing.View) bool { _, known := v.Partition(p); return known })
+		tasks.Go(func() { n.owner.Own(ctx, state) })
+		n.cluster.Await(ctx, func(v *routing.View) bool { _, known := v.Partition(p); return known })
 		// It wakes with the view that it had, in which it is well.
-		view, now := *n.View(), new(atomic.Pointer[time.Time])
+		view, now := *n.cluster.View(), new(atomic.Pointer[time.Time])
 		view.Self.Condition = format.Ready
 		now.Store(new(time.Now().Add(-2 * pause.Long)))
 		reads := *n.reads
@@ -53,7 +54,7 @@ func TestAnOwnerThatWakesSaysThatThereIsNothingMoreOnlyIfItStillOwnsTheLane(t *t
 		if reads.Read(ctx, got, 1); !replaced && got[0].Err != nil {
 			t.Errorf("an owner that has kept its lane says %v", got[0].Err)
 		}
-		if l := (*n.owned.Load())[0]; replaced && got[0].Err == nil && l != nil && !n.replicas.Current(0) {
+		if l := n.owned.Lane(0); replaced && got[0].Err == nil && l != nil && !n.replicas.Current(0) {
 			t.Error("a former owner says that there is nothing more, and has not asked the store")
 		}
 		stop()
@@ -75,10 +76,10 @@ func TestAnOwnerThatWakesVouchesToItsMembersOnlyIfItStillOwnsTheLane(t *testing.
 
 			n, now := assembleDeafNode(t, bucket), new(atomic.Pointer[time.Time])
 			now.Store(new(time.Now().Add(-2 * pause.Long)))
-			n.source = feed.NewSource(n.View, pause.NewWatch(func() time.Time { return *now.Load() }), feed.NewMetrics(prometheus.NewRegistry(), n.metrics.crossZone.WithLabelValues("feed")))
+			n.owner.Feeds = feed.NewSource(n.cluster.View, pause.NewWatch(func() time.Time { return *now.Load() }), feed.NewMetrics(prometheus.NewRegistry(), n.metrics.crossZone.WithLabelValues("feed")))
 			state, err := fold.NewFollower(client, 0).TakeOver(ctx, n.self.ID, format.NewNonce())
 			must(t, err)
-			tasks.Go(func() { n.own(ctx, state) })
+			tasks.Go(func() { n.owner.Own(ctx, state) })
 			time.Sleep(100 * time.Millisecond)
 			if synctest.Wait(); replaced {
 				_, err := fold.NewFollower(client, 0).TakeOver(ctx, n.self.ID+1, format.NewNonce())
@@ -89,9 +90,9 @@ func TestAnOwnerThatWakesVouchesToItsMembersOnlyIfItStillOwnsTheLane(t *testing.
 
 			near, far := net.Pipe()
 			defer near.Close()
-			tasks.Go(func() { defer far.Close(); n.source.Serve(ctx, 1, far) })
+			tasks.Go(func() { defer far.Close(); n.owner.Feeds.Serve(ctx, 1, far) })
 			tasks.Go(func() {
-				for err := error(nil); err == nil && sleep(ctx, 10*time.Millisecond); {
+				for err := error(nil); err == nil && sleep.For(ctx, 10*time.Millisecond); {
 					_, err = near.Write(feed.Ask{}.Encode())
 				}
 			})
@@ -129,7 +130,7 @@ func afterSuspension(t *testing.T, d time.Duration, check func(t *testing.T, say
 		member.assembleReads()
 		state, err := fold.NewFollower(client, 0).TakeOver(ctx, owner.self.ID, format.NewNonce())
 		must(t, err)
-		tasks.Go(func() { owner.own(ctx, state) })
+		tasks.Go(func() { owner.owner.Own(ctx, state) })
 		time.Sleep(100 * time.Millisecond)
 
 		saysNothingMore := func() bool {

@@ -10,6 +10,8 @@ const (
 	Tick = 50 * time.Millisecond
 	// A gap of more than Hiccup between two ticks is this process's own stall. No more of it counts against a peer, a client or the store.
 	Hiccup = 200 * time.Millisecond
+	// Poll is how often a node looks in the store for what no peer may tell it: that the catalog has grown, or the bucket been emptied.
+	Poll = 2 * time.Second
 	// LongAgo is before any node began, by a clock that counts from a node's start.
 	LongAgo = -100 * 365 * 24 * time.Hour
 )

@@ -78,6 +78,7 @@ var layers = []string{
 	"store",
 	"log/part",
 	"pause",
+	"sleep",
 	"textio",
 	"timing",
 	"format",

@@ -111,12 +111,13 @@ func (n *Node) owns(name string, partition int32) bool {
 		return false
 	}
 	inside := n.inside.Load()
-	topic := inside.TopicByName(name)
+	topic := inside.Catalog().TopicByName(name)
 	if topic == nil {
 		return false
 	}
-	leader, _, known := inside.Leader(format.Partition{Topic: topic.ID, Index: partition})
-	return known && leader.ID == inside.Self().ID
+	view := inside.View()
+	leader, _ := view.Leader(format.Partition{Topic: topic.ID, Index: partition})
+	return leader != nil && leader.Broker == view.Self.Broker
 }
 
 // Await fails the test unless something comes true within two minutes.

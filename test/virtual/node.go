@@ -42,7 +42,7 @@ type Node struct {
 	sigterm  context.CancelFunc
 	exited   chan struct{}
 
-	inside   atomic.Pointer[node.Node] // which may be asked once the node has been ready
+	inside   atomic.Pointer[node.Source] // which may be asked once the node has been ready
 	wasReady atomic.Bool
 	frozenAt atomic.Pointer[freeze]
 	killed   atomic.Bool
@@ -60,8 +60,8 @@ func (c *Cluster) launchAt(ip netip.Addr, options []Option) *Node {
 		Store: "s3://virtual", Listen: n.Address, PeerListen: ip.String() + ":9093", HTTP: n.http,
 		MemoryBytes: 2 << 30, Limits: lane.DefaultLimits, LaneLoadBytes: placement.DefaultLaneLoad,
 		Logger: slog.New(slog.NewTextHandler(c.t.Output(), &slog.HandlerOptions{Level: &n.logLevel})).With("at", ip),
-		Console: func(inside *node.Node) http.Handler {
-			n.inside.Store(inside)
+		Console: func(inside node.Source) http.Handler {
+			n.inside.Store(&inside)
 			return console.New(inside)
 		},
 	}

@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"driftlog/internal/cluster/fitness"
 	"driftlog/internal/cluster/mesh"
 	"driftlog/internal/format"
 	"driftlog/internal/log/lane"
@@ -30,6 +31,8 @@ type Config struct {
 	HangUpOn func(producerID int64)
 	// Stranded is told when [Core.Stranded] changes.
 	Stranded func(bool)
+	// Activity, if set, is told of each call of [Forwarder.Append].
+	Activity *fitness.Activity
 }
 
 // Service is the one that a [Server] provides.
@@ -96,6 +99,7 @@ func (f *Forwarder) Run(ctx context.Context, routesChanged *lane.Signal) {
 
 // Append is [Core.Append] for each element.
 func (f *Forwarder) Append(appends []lane.Append) {
+	f.config.Activity.Note()
 	f.step(func(c *Core) {
 		for i := range appends {
 			c.Append(&appends[i])

@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"driftlog/internal/catalog"
+	"driftlog/internal/cluster/fitness"
 	"driftlog/internal/cluster/routing"
 	"driftlog/internal/format"
 	"driftlog/internal/log/archive"
@@ -39,6 +40,8 @@ type Router struct {
 	Pauses   *pause.Watch
 	// Stacks is for the goroutines in which requests wait on several lanes at once.
 	Stacks archive.Memory
+	// Activity, if set, is told of each call of [Router.Read].
+	Activity *fitness.Activity
 }
 
 // Owner returns nil unless this node owns the partition's lane.
@@ -51,6 +54,7 @@ func (rt *Router) Owner(p format.Partition) *laneio.Lane {
 
 // Read serves what is live before what is only in packs. The channel is closed when another call may give more.
 func (rt *Router) Read(ctx context.Context, reads []lane.Read, maxBytes int) <-chan struct{} {
+	rt.Activity.Note()
 	changed, changedOrLoaded := rt.Lanes.Tail.Changed.Next(), rt.Lanes.Tail.ChangedOrLoaded.Next()
 	rt.readLive(ctx, reads, maxBytes)
 	cold := map[format.LaneID][]*lane.Read{}

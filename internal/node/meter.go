@@ -1,0 +1,30 @@
+package node
+
+import (
+	"github.com/prometheus/client_golang/prometheus"
+
+	"driftlog/internal/log/lane"
+	"driftlog/internal/serve/reading"
+)
+
+// A Meter counts the bytes that a node sends to readers, as a lane's owner and from its replicas.
+type Meter struct {
+	Router            *reading.Router
+	AsOwner, AsMember prometheus.Counter
+}
+
+// Sent counts the reads of one reply.
+func (m *Meter) Sent(reads []lane.Read) {
+	var asOwner, asMember int
+	for i := range reads {
+		switch read := &reads[i]; {
+		case read.Err != nil || read.Bytes == 0:
+		case m.Router.Owner(read.Partition) != nil:
+			asOwner += read.Bytes
+		default:
+			asMember += read.Bytes
+		}
+	}
+	m.AsOwner.Add(float64(asOwner))
+	m.AsMember.Add(float64(asMember))
+}

@@ -1,0 +1,64 @@
+package node
+
+import (
+	"context"
+
+	"driftlog/internal/auth"
+	"driftlog/internal/kafka/api"
+)
+
+// joinParts fills in the parts that need the cluster. Nothing runs yet.
+func (n *Node) joinParts() {
+	n.metadata.Cluster = n.cluster
+	n.admin = Admin{Catalog: n.catalog, Cluster: n.cluster, Logger: n.logger}
+	n.clock = Clock{Cluster: n.cluster, Store: n.store}
+	n.images = Images{Cluster: n.cluster, Replicas: n.replicas, Logger: n.logger}
+	n.owners = Owners{View: n.cluster.View, Mesh: n.cluster.Mesh, OwnLane: n.reads.Owner, Lookup: n.reads.Lookup}
+	n.recipients = Recipients{Transactions: n.transactions.Hear, Groups: n.groups.Hear, OwnLane: n.reads.Owner}
+	n.owner = Owner{
+		Cluster: n.cluster, Store: n.store, Metadata: &n.metadata, Ownerships: n.ownerships, Lanes: n.lanes, Owned: &n.owned,
+		Feeds: n.source, Replicas: n.replicas, Lost: n.checks.CheckLostLane, Serving: n.serving.Load, Moved: n.metrics.moves,
+	}
+	n.follower = Follower{
+		Self: n.self.ID, Cluster: n.cluster, Store: n.store, Replicas: n.replicas, Owned: &n.owned, Own: n.owner.Own,
+		AwaitFirstRace: func(ctx context.Context) { n.racer.AwaitFirstRace(ctx) }, // the racer is made later
+		Now:            n.now, Logger: n.logger, Taken: n.metrics.takeovers,
+	}
+	browsing := *n.reads
+	browsing.Activity = nil // the console's reads do not show that clients can reach the node
+	n.monitor = Monitor{
+		Self: n.self.ID, Cluster: n.cluster, Owned: &n.owned, Reads: &browsing, Groups: n.groups, Metrics: n.registry,
+		Takeovers: n.follower.Takeovers, InDoubt: n.metadata.InDoubt, Uptime: n.now, StoreTime: n.store.Time,
+	}
+}
+
+func (n *Node) newRoutes() *Table {
+	return &Table{
+		ID: n.clusterID, Node: &n.self, Cluster: n.cluster, Reads: n.reads, Shards: n.shards,
+		Metadata: &n.metadata, Lingering: &n.lingering, Activity: &n.activity,
+	}
+}
+
+// backend names the part that serves each kind of request.
+func (n *Node) backend(table *Table) api.Backend {
+	type access struct {
+		*Tracker
+		auth.Keeper
+	}
+	return api.Backend{
+		Appender:          n.forwarder,
+		Reader:            n.reads,
+		ReadMeter:         &Meter{Router: n.reads, AsOwner: n.metrics.sentAsOwner, AsMember: n.metrics.sentAsMember},
+		RecordDeleter:     &n.owners,
+		ProducerIDs:       n.producerIDs,
+		ProducerDescriber: &n.owners,
+
+		Topics: &n.topics,
+		Admin:  &n.admin,
+		Access: &access{&n.metadata, &n.admin},
+
+		Routes:       table,
+		Coordinators: &Coordinators{Table: table, Deputy: n.deputy, Admin: &n.admin},
+		Cluster:      table,
+	}
+}
