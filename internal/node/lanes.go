@@ -13,6 +13,7 @@ import (
 	"driftlog/internal/cluster/routing"
 	"driftlog/internal/format"
 	"driftlog/internal/log/fold"
+	"driftlog/internal/log/laneio"
 	"driftlog/internal/serve/replica"
 	"driftlog/internal/sleep"
 	"driftlog/internal/store"
@@ -30,7 +31,7 @@ type Follower struct {
 	Cluster  *cluster.Cluster
 	Store    *driver.Driver
 	Replicas *replica.Replicas
-	Owned    *Owned
+	Owned    *laneio.Owned
 	// AwaitFirstRace comes before each step that may take a lane over.
 	AwaitFirstRace func(context.Context)
 	// Own is [Owner.Own].

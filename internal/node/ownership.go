@@ -31,7 +31,7 @@ type Owner struct {
 	Ownerships *roles.Ownerships
 	// Lanes is what they all share. Each is in Owned while it is served.
 	Lanes    laneio.Config
-	Owned    *Owned
+	Owned    *laneio.Owned
 	Feeds    *feed.Source
 	Replicas *replica.Replicas
 	// Lost is told how far a lane had come when it was taken against this node's will. It may take its time.

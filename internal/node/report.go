@@ -14,6 +14,7 @@ import (
 	"driftlog/internal/coordinator/group"
 	"driftlog/internal/format"
 	"driftlog/internal/log/lane"
+	"driftlog/internal/log/laneio"
 	"driftlog/internal/serve/reading"
 )
 
@@ -21,7 +22,7 @@ import (
 type Monitor struct {
 	Self      format.NodeID
 	Cluster   *cluster.Cluster
-	Owned     *Owned
+	Owned     *laneio.Owned
 	Reads     *reading.Router
 	Groups    *group.Coordinator
 	Metrics   prometheus.Gatherer

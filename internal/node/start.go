@@ -233,7 +233,7 @@ func (n *Node) laneConfig(ctx context.Context) laneio.Config {
 	limits.RouteBytes = int(memory.Routes)
 	tail := tail.New(n.store, memory.Tail, n.logger)
 	n.packs.Client, n.packs.Latency = n.store, func() time.Duration { return n.store.Health().Latency }
-	index := archive.Index{Client: &n.packs, Cache: archive.NewIndexCache(min(memory.Index, archive.IndexCacheBytes)), Chunks: NewSharedMemory(memory.Seeks)}
+	index := archive.Index{Client: &n.packs, Cache: archive.NewIndexCache(min(memory.Index, archive.IndexCacheBytes)), Chunks: laneio.NewSharedMemory(memory.Seeks)}
 	cold := archive.NewReader(ctx, index, memory.Cold)
 	promauto.With(n.registry).NewCounterFunc(prometheus.CounterOpts{
 		Name: "driftlog_store_hurried_puts_total", Help: "Puts beyond the node's budget, for group members that wait on their commits.",
@@ -267,7 +267,7 @@ func (n *Node) assembleReads() {
 		Owned: n.owned.Lane,
 	})
 	n.reads = &reading.Router{
-		View: n.cluster.View, Topic: n.topics.TopicByID, Lanes: &n.lanes, Replicas: n.replicas, Pauses: n.pauses, Stacks: NewSharedMemory(n.config.memory().Stacks),
+		View: n.cluster.View, Topic: n.topics.TopicByID, Lanes: &n.lanes, Replicas: n.replicas, Pauses: n.pauses, Stacks: laneio.NewSharedMemory(n.config.memory().Stacks),
 		Owned: n.owned.All, Activity: &n.activity,
 	}
 }

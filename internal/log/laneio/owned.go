@@ -1,4 +1,4 @@
-package node
+package laneio
 
 import (
 	"maps"
@@ -8,17 +8,16 @@ import (
 	"driftlog/internal/format"
 	"driftlog/internal/log/fold"
 	"driftlog/internal/log/lane"
-	"driftlog/internal/log/laneio"
 )
 
 // Owned is the lanes that a node serves as their owner. Its zero value has none. Reading it takes no lock.
 type Owned struct {
 	mu    sync.Mutex // held to replace lanes
-	lanes atomic.Pointer[map[format.LaneID]*laneio.Lane]
+	lanes atomic.Pointer[map[format.LaneID]*Lane]
 }
 
 // All returns a map that is never changed.
-func (o *Owned) All() map[format.LaneID]*laneio.Lane {
+func (o *Owned) All() map[format.LaneID]*Lane {
 	if all := o.lanes.Load(); all != nil {
 		return *all
 	}
@@ -26,13 +25,13 @@ func (o *Owned) All() map[format.LaneID]*laneio.Lane {
 }
 
 // Lane returns nil for one that the node does not own.
-func (o *Owned) Lane(id format.LaneID) *laneio.Lane { return o.All()[id] }
+func (o *Owned) Lane(id format.LaneID) *Lane { return o.All()[id] }
 
 // Set adds a lane, or with nil removes it.
-func (o *Owned) Set(id format.LaneID, l *laneio.Lane) {
+func (o *Owned) Set(id format.LaneID, l *Lane) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	all := map[format.LaneID]*laneio.Lane{}
+	all := map[format.LaneID]*Lane{}
 	maps.Copy(all, o.All())
 	if all[id] = l; l == nil {
 		delete(all, id)
@@ -58,7 +57,7 @@ func (o *Owned) ProducerEntries() (entries int) {
 
 // LimitProducers lets a lane have what the others leave, and no less than an equal share. It returns how many entries they all have.
 func (o *Owned) LimitProducers(room int) (total int) {
-	entries := map[*laneio.Lane]int{}
+	entries := map[*Lane]int{}
 	for _, l := range o.All() {
 		l.Inspect(func(s *fold.State) { entries[l] = s.ProducerEntries() })
 		total += entries[l]
