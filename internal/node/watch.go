@@ -20,7 +20,7 @@ type WatchConfig struct {
 	Store *driver.Driver
 	// URL is the store's, for the log.
 	URL    string
-	Keys   *KeyNames
+	Keys   *driver.KeyNames
 	Pauses *pause.Watch
 	Logger *slog.Logger
 }

@@ -1,4 +1,4 @@
-package node
+package driver
 
 import (
 	"context"
@@ -7,7 +7,6 @@ import (
 	"sync/atomic"
 
 	"driftlog/internal/format"
-	"driftlog/internal/store/driver"
 )
 
 // KeyNames gives people the keys of objects as the bucket has them, with the cluster's mark. Until it knows the mark it changes nothing.
@@ -18,7 +17,7 @@ func (k *KeyNames) UseMark(mark format.Mark) { k.mark.Store(&mark) }
 // InText rewrites the keys in a text.
 func (k *KeyNames) InText(text string) string {
 	if mark := k.mark.Load(); mark != nil {
-		return driver.StoredKeysIn(text, *mark)
+		return StoredKeysIn(text, *mark)
 	}
 	return text
 }
@@ -29,7 +28,7 @@ func (k *KeyNames) InLog(handler slog.Handler) slog.Handler { return storedKeys{
 // InError has an error name objects as the bucket does. The result is only for printing.
 func (k *KeyNames) InError(err error) error {
 	if mark := k.mark.Load(); mark != nil && err != nil {
-		if text := driver.StoredKeysIn(err.Error(), *mark); text != err.Error() {
+		if text := StoredKeysIn(err.Error(), *mark); text != err.Error() {
 			return errors.New(text)
 		}
 	}
@@ -51,7 +50,7 @@ func (h storedKeys) Handle(ctx context.Context, r slog.Record) error {
 	for attr := range r.Attrs {
 		switch value := attr.Value.Any().(type) {
 		case string:
-			attr = slog.String(attr.Key, driver.StoredKeysIn(value, *mark))
+			attr = slog.String(attr.Key, StoredKeysIn(value, *mark))
 		case error:
 			attr = slog.Any(attr.Key, h.names.InError(value))
 		}
