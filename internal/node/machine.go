@@ -10,6 +10,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"driftlog/internal/admission"
 	"driftlog/internal/dns"
 	"driftlog/internal/store"
 	"driftlog/internal/store/driver"
@@ -62,7 +63,7 @@ func openBucket(ctx context.Context, config Config, logger *slog.Logger, metrics
 }
 
 // MemoryUse is what a [Machine] reports of its memory.
-type MemoryUse = HeapUse
+type MemoryUse = admission.HeapUse
 
 func readMemoryUse() MemoryUse {
 	samples := []runtimemetrics.Sample{

@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"driftlog/internal/admission"
 	"driftlog/internal/serve/replica"
 	"driftlog/internal/sleep"
 )
@@ -15,7 +16,7 @@ const (
 	wakingTime = 3 * time.Second
 )
 
-func (c Config) memory() Shares { return SharesOf(c.MemoryBytes) }
+func (c Config) memory() admission.Shares { return admission.SharesOf(c.MemoryBytes) }
 
 // HeapBytes is the limit to give Go's runtime, so that the process stays within MemoryBytes.
 func (c Config) HeapBytes() int64 { return c.memory().Heap }

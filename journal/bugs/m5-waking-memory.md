@@ -9,7 +9,7 @@ The goroutines were of two kinds. A reader had been started for each waiting con
 
 **The fix.**
 
-- The tail gives way to stacks too, every 100 ms, whether or not there has been a collection (`internal/node/memory.go`).
+- The tail gives way to stacks too, every 100 ms, whether or not there has been a collection (`internal/admission/heap.go`).
 - A node is *pressed* while the runtime's total is over its limit, and for 3 s after it wakes. Waiting requests then get a quarter of the memory for connections, and the rest stay unread in their sockets. Producers go first, as before.
 - A lookup's goroutines have a share of memory, and wait for it (`internal/serve/reading/router.go`).
 - An append that is left unread after a pause is still known to be from before it. Until now it passed for new once it had waited half a second.

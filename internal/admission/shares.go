@@ -1,4 +1,4 @@
-package node
+package admission
 
 const (
 	// fullPercent of the heap may be live objects and stacks. The rest is room for garbage between collections.
