@@ -5,6 +5,7 @@ import (
 
 	"driftlog/internal/auth"
 	"driftlog/internal/kafka/api"
+	"driftlog/internal/serve/forward"
 )
 
 // joinParts fills in the parts that need the cluster. Nothing runs yet.
@@ -13,7 +14,7 @@ func (n *Node) joinParts() {
 	n.admin = Admin{Catalog: n.catalog, Cluster: n.cluster, Logger: n.logger}
 	n.clock = Clock{Cluster: n.cluster, Store: n.store}
 	n.images = Images{Cluster: n.cluster, Replicas: n.replicas, Logger: n.logger}
-	n.owners = Owners{View: n.cluster.View, Mesh: n.cluster.Mesh, OwnLane: n.reads.Owner, Lookup: n.reads.Lookup}
+	n.owners = forward.Owners{View: n.cluster.View, Mesh: n.cluster.Mesh, OwnLane: n.reads.Owner, Lookup: n.reads.Lookup}
 	n.recipients = Recipients{Transactions: n.transactions.Hear, Groups: n.groups.Hear, OwnLane: n.reads.Owner}
 	n.owner = Owner{
 		Cluster: n.cluster, Store: n.store, Metadata: &n.metadata, Ownerships: n.ownerships, Lanes: n.lanes, Owned: &n.owned,

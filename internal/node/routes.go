@@ -31,7 +31,7 @@ type Table struct {
 	Reads     *reading.Router
 	Shards    *shard.Host
 	Metadata  *Tracker
-	Lingering *Lingering
+	Lingering *forward.Lingering
 	// Activity is told of each client that asks for its map.
 	Activity *fitness.Activity
 

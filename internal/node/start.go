@@ -198,12 +198,12 @@ func (n *Node) assembleCluster() (err error) {
 			mesh.Spans:  mesh.Answer(n.monitor.OwnSpans),
 			mesh.Browse: mesh.Answer(n.monitor.BrowseHere),
 
-			racing.Service:   func(ctx context.Context, caller format.NodeID, conn net.Conn) { n.racer.Serve(ctx, caller, conn) },
-			forward.Service:  n.forwarded.Serve,
-			deputyService:    n.deputyServer().Serve,
-			partsService:     n.courier.Serve,
-			DeleteService:    mesh.Answer(n.owners.DeleteForPeer),
-			ProducersService: mesh.Answer(n.owners.DescribeProducersForPeer),
+			racing.Service:           func(ctx context.Context, caller format.NodeID, conn net.Conn) { n.racer.Serve(ctx, caller, conn) },
+			forward.Service:          n.forwarded.Serve,
+			deputyService:            n.deputyServer().Serve,
+			partsService:             n.courier.Serve,
+			forward.DeleteService:    mesh.Answer(n.owners.DeleteForPeer),
+			forward.ProducersService: mesh.Answer(n.owners.DescribeProducersForPeer),
 
 			mesh.Catalog:     mesh.Answer(n.metadata.Lend),
 			mesh.CatalogSlot: mesh.Answer(n.catalog.ReadSlot),

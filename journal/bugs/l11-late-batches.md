@@ -45,7 +45,7 @@ Its first refusal did carry the pause, but waited for the acks in the same reque
 The cost is that batches which the node could still have stored use up an attempt, and fail with `retries=0` unless the client says `order=fenced`. The test is `TestAStoppingNodePausesAProducerThatWasIdleWithItsFirstRefusalAndAtOnce`.
 What is sent before that refusal has been read is still refused, and so is a batch whose lane goes just as it comes. One of 16 kafka-python producers that sent in bursts had an event reordered, against two of 12 without the change, which is too few to show a gain.
 
-**So a stopping node now lingers** (`node/forward.go`). It goes on holding and forwarding the batches of those two clients, and their acks carry the pause. When it has sent its other producers away it lets no more of them begin, and waits for those that have.
+**So a stopping node now lingers** (`serve/forward/lingering.go`). It goes on holding and forwarding the batches of those two clients, and their acks carry the pause. When it has sent its other producers away it lets no more of them begin, and waits for those that have.
 A batch that is stored and not answered would come twice, so the node passes nothing on within an append's target time of its exit, and with a slow store it does not linger at all. A late hand-over ends it too.
 Six Java producers sent bursts of four events, with `linger.ms=0`, through twelve stops. Before, all six were reordered, by 36 events of 7,532, and 56 batches were refused. Now none was reordered or refused.
 The cost is that such a producer's later events for that node wait until it has exited, where a refusal sent them elsewhere at once. A stop takes 25 ms more, or as long as the last acks take, within the same 2 s.

@@ -13,5 +13,7 @@
 //	routes.go     what it needs to know of the cluster
 //	intake.go     [Intake] is the owner's end of the links
 //	wire.go       what is said on them
-//	forwarder.go  the Core's shell in a node, and server.go the Intake's. All the rest is pure.
+//	forwarder.go  the Core's shell in a node, and server.go the Intake's. The files above are pure.
+//	lingering.go  how long a stopping node goes on passing appends
+//	owners.go     [Owners] takes DeleteRecords and DescribeProducers to the owners
 package forward

@@ -1,4 +1,4 @@
-package node
+package forward
 
 import (
 	"context"
@@ -7,7 +7,6 @@ import (
 	"driftlog/internal/format"
 	"driftlog/internal/log/lane"
 	"driftlog/internal/log/laneio"
-	"driftlog/internal/serve/forward"
 )
 
 // ProducersService is DescribeProducers, from a node that does not own the partitions.
@@ -18,7 +17,7 @@ type producerListing struct {
 	Partition format.Partition
 	MaxOthers int
 	Producers []lane.Enrolled
-	Failure   forward.Failure
+	Failure   Failure
 }
 
 // DescribeProducers asks each owner for its share, side by side.
@@ -51,7 +50,7 @@ func (o *Owners) DescribeProducersForPeer(ctx context.Context, asked []producerL
 	}
 	o.describeProducersHere(ctx, pointers(listings))
 	for i, r := range listings {
-		asked[i].Producers, asked[i].Failure = r.Producers, forward.FailureOf(r.Err)
+		asked[i].Producers, asked[i].Failure = r.Producers, FailureOf(r.Err)
 	}
 	return asked, nil
 }

@@ -1,4 +1,4 @@
-package node
+package forward
 
 import (
 	"context"
@@ -7,7 +7,6 @@ import (
 	"driftlog/internal/format"
 	"driftlog/internal/log/lane"
 	"driftlog/internal/log/laneio"
-	"driftlog/internal/serve/forward"
 )
 
 // DeleteService is DeleteRecords, from a node that does not own the partitions.
@@ -17,7 +16,7 @@ const DeleteService mesh.Service = "driftlog-delete"
 type deletion struct {
 	Partition     format.Partition
 	Before, Start int64
-	Failure       forward.Failure
+	Failure       Failure
 }
 
 // DeleteRecords asks each owner for its share, side by side.
@@ -72,7 +71,7 @@ func (o *Owners) DeleteForPeer(ctx context.Context, asked []deletion) ([]deletio
 	}
 	o.deleteHere(ctx, pointers(deletions))
 	for i, d := range deletions {
-		asked[i].Start, asked[i].Failure = d.Start, forward.FailureOf(d.Err)
+		asked[i].Start, asked[i].Failure = d.Start, FailureOf(d.Err)
 	}
 	return asked, nil
 }

@@ -1,4 +1,4 @@
-package node
+package forward
 
 import (
 	"context"
@@ -9,7 +9,6 @@ import (
 	"driftlog/internal/format"
 	"driftlog/internal/log/lane"
 	"driftlog/internal/log/laneio"
-	"driftlog/internal/serve/forward"
 )
 
 // Owners takes the rare requests that only a partition's owner can answer, DeleteRecords and DescribeProducers, to that owner.
@@ -26,7 +25,7 @@ type Owners struct {
 // atOwners gives each other owner its share of some requests, side by side. The rest are for this node.
 func atOwners[R any](ctx context.Context, o *Owners, requests []*R, partitionOf func(*R) format.Partition,
 	there func(context.Context, *format.Statement, []*R), here func(context.Context, []*R)) {
-	routes := forward.ViewRoutes{View: o.View()}
+	routes := ViewRoutes{View: o.View()}
 	var own []*R
 	shares := map[*format.Statement][]*R{}
 	for _, r := range requests {
