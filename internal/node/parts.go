@@ -6,6 +6,7 @@ import (
 	"driftlog/internal/auth"
 	"driftlog/internal/kafka/api"
 	"driftlog/internal/serve/forward"
+	"driftlog/internal/serve/reading"
 )
 
 // joinParts fills in the parts that need the cluster. Nothing runs yet.
@@ -49,7 +50,7 @@ func (n *Node) backend(table *Table) api.Backend {
 	return api.Backend{
 		Appender:          n.forwarder,
 		Reader:            n.reads,
-		ReadMeter:         &Meter{Router: n.reads, AsOwner: n.metrics.sentAsOwner, AsMember: n.metrics.sentAsMember},
+		ReadMeter:         &reading.Meter{Router: n.reads, AsOwner: n.metrics.sentAsOwner, AsMember: n.metrics.sentAsMember},
 		RecordDeleter:     &n.owners,
 		ProducerIDs:       n.producerIDs,
 		ProducerDescriber: &n.owners,

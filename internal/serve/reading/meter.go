@@ -1,15 +1,14 @@
-package node
+package reading
 
 import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"driftlog/internal/log/lane"
-	"driftlog/internal/serve/reading"
 )
 
 // A Meter counts the bytes that a node sends to readers, as a lane's owner and from its replicas.
 type Meter struct {
-	Router            *reading.Router
+	Router            *Router
 	AsOwner, AsMember prometheus.Counter
 }
 
