@@ -7,6 +7,7 @@ import (
 	"driftlog/internal/kafka/api"
 	"driftlog/internal/serve/forward"
 	"driftlog/internal/serve/reading"
+	"driftlog/internal/serve/replica"
 )
 
 // joinParts fills in the parts that need the cluster. Nothing runs yet.
@@ -14,7 +15,7 @@ func (n *Node) joinParts() {
 	n.metadata.Cluster = n.cluster
 	n.admin = Admin{Catalog: n.catalog, Cluster: n.cluster, Logger: n.logger}
 	n.clock = Clock{Cluster: n.cluster, Store: n.store}
-	n.images = Images{Cluster: n.cluster, Replicas: n.replicas, Logger: n.logger}
+	n.images = replica.Images{Cluster: n.cluster, Replicas: n.replicas, Logger: n.logger}
 	n.owners = forward.Owners{View: n.cluster.View, Mesh: n.cluster.Mesh, OwnLane: n.reads.Owner, Lookup: n.reads.Lookup}
 	n.recipients = Recipients{Transactions: n.transactions.Hear, Groups: n.groups.Hear, OwnLane: n.reads.Owner}
 	n.owner = Owner{

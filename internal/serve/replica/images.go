@@ -1,4 +1,4 @@
-package node
+package replica
 
 import (
 	"context"
@@ -11,14 +11,13 @@ import (
 	"driftlog/internal/cluster/mesh"
 	"driftlog/internal/cluster/routing"
 	"driftlog/internal/format"
-	"driftlog/internal/serve/replica"
 	"driftlog/internal/timing"
 )
 
 // Images passes the images of stale lanes between the nodes' replicas.
 type Images struct {
 	Cluster  *cluster.Cluster
-	Replicas *replica.Replicas
+	Replicas *Replicas
 	Logger   *slog.Logger
 }
 
