@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"driftlog/internal/auth"
+	"driftlog/internal/coordinator/courier"
 	"driftlog/internal/kafka/api"
 	"driftlog/internal/serve/forward"
 	"driftlog/internal/serve/reading"
@@ -17,7 +18,7 @@ func (n *Node) joinParts() {
 	n.clock = Clock{Cluster: n.cluster, Store: n.store}
 	n.images = replica.Images{Cluster: n.cluster, Replicas: n.replicas, Logger: n.logger}
 	n.owners = forward.Owners{View: n.cluster.View, Mesh: n.cluster.Mesh, OwnLane: n.reads.Owner, Lookup: n.reads.Lookup}
-	n.recipients = Recipients{Transactions: n.transactions.Hear, Groups: n.groups.Hear, OwnLane: n.reads.Owner}
+	n.recipients = courier.Recipients{Transactions: n.transactions.Hear, Groups: n.groups.Hear, OwnLane: n.reads.Owner}
 	n.owner = Owner{
 		Cluster: n.cluster, Store: n.store, Metadata: &n.metadata, Ownerships: n.ownerships, Lanes: n.lanes, Owned: &n.owned,
 		Feeds: n.source, Replicas: n.replicas, Lost: n.checks.CheckLostLane, Serving: n.serving.Load, Moved: n.metrics.moves,

@@ -1,4 +1,4 @@
-package node
+package courier
 
 import (
 	"driftlog/internal/format"
