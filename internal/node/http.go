@@ -17,6 +17,7 @@ import (
 	"driftlog/internal/auth"
 	"driftlog/internal/cluster/routing"
 	"driftlog/internal/format"
+	"driftlog/internal/httpio"
 	"driftlog/internal/store"
 )
 
@@ -41,10 +42,10 @@ func (n *Node) serveHTTP() (stop func()) {
 	// A node that may not serve the cluster, or does not know yet, shows only that.
 	hindered := prometheus.NewRegistry()
 	hindered.MustRegister(hindranceCollector{n})
-	mux.Handle("GET /metrics", either(n.metadata.Admitted, n.require(auth.Describe, auth.Cluster, InTurns(scrape)), InTurns(promhttp.HandlerFor(hindered, promhttp.HandlerOpts{}))))
+	mux.Handle("GET /metrics", either(n.metadata.Admitted, n.require(auth.Describe, auth.Cluster, httpio.InTurns(scrape)), httpio.InTurns(promhttp.HandlerFor(hindered, promhttp.HandlerOpts{}))))
 	unready := http.HandlerFunc(n.explainHindrance)
 	if n.config.Console != nil {
-		console := n.require(auth.Describe, auth.Cluster, either(n.serving.Load, InTurns(n.config.Console(n.consoleSource())), unready))
+		console := n.require(auth.Describe, auth.Cluster, either(n.serving.Load, httpio.InTurns(n.config.Console(n.consoleSource())), unready))
 		mux.Handle("/", either(n.metadata.Admitted, n.byLocalName(n.unlessInDoubt(console, doubtful)), unready))
 	}
 	if n.config.Profiling {
@@ -52,7 +53,7 @@ func (n *Node) serveHTTP() (stop func()) {
 			mux.Handle("/debug/pprof/"+path, either(n.metadata.Admitted, n.byLocalName(n.unlessInDoubt(n.require(auth.Alter, auth.Cluster, handler), doubtful)), unready))
 		}
 	}
-	server := NewServer(mux)
+	server := httpio.NewServer(mux)
 	server.ErrorLog = slog.NewLogLogger(n.logger.Handler(), slog.LevelDebug) // strangers' failed handshakes
 	go server.Serve(n.listeners.http)
 	return func() { server.Close() }

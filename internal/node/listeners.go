@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"driftlog/internal/format"
+	"driftlog/internal/httpio"
 	"driftlog/internal/kafka/transport"
 	"driftlog/internal/sleep"
 	"driftlog/internal/timing"
@@ -44,7 +45,7 @@ func (l *listeners) open(c Config, machine Machine) (self format.Statement, err 
 	}
 
 	if l.http != nil {
-		l.http = Limit(l.http)
+		l.http = httpio.Limit(l.http)
 	}
 	self.Zone = c.Zone
 	if self.Host, self.Port, err = advertised(c.Advertise, l.kafka); err != nil {

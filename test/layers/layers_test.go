@@ -57,6 +57,7 @@ var layers = []string{
 	"cluster/links",
 	"cluster/fitness",
 	"catalog",
+	"httpio",
 	"auth",
 	"log/laneio",
 	"log/tail",

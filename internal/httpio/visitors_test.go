@@ -1,4 +1,4 @@
-package node
+package httpio
 
 import (
 	"container/list"
