@@ -42,7 +42,7 @@ The tests are `TestTheOldestFranzGoIsProtectedUnderAnyClientIDAtANodeThatHasRest
 We also ran the real 1.18.1 by hand, with an id of its own and a deadline of 5 s, with its version and without. Its node was restarted, and then puts took 6 s for 12 s. Before, it gave two events up in each run. Now it waited, and had its ack.
 
 **A node leaves word for the next process.** The epoch does nothing for a client that greets one process and first produces at the next, or whose id is from an earlier build. So a node also keeps the hashes of the oldest clients'
-hosts and ids in `greeters/ID` ([greeters.go](../../internal/node/greeters.go)). It reads that as it starts, and puts it at most once a second, only if it has met another such client. Nothing waits for either. The object has
+hosts and ids in `greeters/ID` ([greeters.go](../../internal/kafka/greeters/greeters.go)). It reads that as it starts, and puts it at most once a second, only if it has met another such client. Nothing waits for either. The object has
 16,384 hashes at most, and is never deleted. Earlier builds neither read nor list it, and `driftlog verify` does not. A hash may outlive its client, so a connection must have franz-go's traits too.
 The tests are `TestANodeKnowsTheOldestClientsThatGreetedEarlierProcesses` and `TestTheOldestFranzGoIsProtectedInAnyEpochIfAnEarlierProcessLeftWordOfIt`.
 
