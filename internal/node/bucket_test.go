@@ -6,6 +6,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"driftlog/internal/cluster/storecheck"
 	"driftlog/internal/format"
 	"driftlog/internal/pause"
 	"driftlog/internal/store"
@@ -27,7 +28,7 @@ func TestANodeThatWakesInAnotherClustersBucketChangesNothingThere(t *testing.T) 
 				{Op: store.Delete, Keys: []string{"theirs"}},
 				{Op: store.Claim, Key: format.SlotKey(0, format.Position{}), Body: [][]byte{format.Seal{}.Encode()}},
 			} {
-				if err := store.Do(t.Context(), n.store, r).Err; replaced && !errors.Is(err, ErrReplaced) || !replaced && err != nil {
+				if err := store.Do(t.Context(), n.store, r).Err; replaced && !errors.Is(err, storecheck.ErrReplaced) || !replaced && err != nil {
 					t.Errorf("%v gave %v; the bucket was replaced: %v", r.Op, err, replaced)
 				}
 			}

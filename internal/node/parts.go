@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"driftlog/internal/auth"
+	"driftlog/internal/cluster/storecheck"
 	"driftlog/internal/coordinator/courier"
 	"driftlog/internal/kafka/api"
 	"driftlog/internal/serve/forward"
@@ -15,7 +16,7 @@ import (
 func (n *Node) joinParts() {
 	n.metadata.Cluster = n.cluster
 	n.admin = Admin{Catalog: n.catalog, Cluster: n.cluster, Logger: n.logger}
-	n.clock = Clock{Cluster: n.cluster, Store: n.store}
+	n.clock = storecheck.Clock{Cluster: n.cluster, Store: n.store}
 	n.images = replica.Images{Cluster: n.cluster, Replicas: n.replicas, Logger: n.logger}
 	n.owners = forward.Owners{View: n.cluster.View, Mesh: n.cluster.Mesh, OwnLane: n.reads.Owner, Lookup: n.reads.Lookup}
 	n.recipients = courier.Recipients{Transactions: n.transactions.Hear, Groups: n.groups.Hear, OwnLane: n.reads.Owner}

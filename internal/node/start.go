@@ -20,6 +20,7 @@ import (
 	"driftlog/internal/cluster/racing"
 	"driftlog/internal/cluster/roles"
 	"driftlog/internal/cluster/roster"
+	"driftlog/internal/cluster/storecheck"
 	"driftlog/internal/coordinator/shard"
 	"driftlog/internal/format"
 	"driftlog/internal/log/archive"
@@ -43,7 +44,7 @@ func newNode(config Config, machine Machine) *Node {
 	n := &Node{config: config, machine: machine, began: time.Now(), shutOut: make(chan error, 1)}
 	n.logger = slog.New(n.keys.InLog(cmp.Or(config.Logger, slog.Default()).Handler()))
 	n.pauses = pause.NewWatch(machine.Now)
-	n.checks = NewWatch(WatchConfig{URL: config.Store, Keys: &n.keys, Pauses: n.pauses, Logger: n.logger})
+	n.checks = storecheck.NewWatch(storecheck.WatchConfig{URL: config.Store, Keys: &n.keys, Pauses: n.pauses, Logger: n.logger})
 	n.heap.Shares, n.lingering.Now = config.memory(), n.now
 	n.registry, n.metrics = newMetrics(n)
 	return n

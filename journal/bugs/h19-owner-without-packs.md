@@ -4,7 +4,7 @@
 
 **Cause.** Its probe reads another prefix and passed, so it blamed the object. That is right if the object is bad for every node: to leave then would hand the lane round the cluster for ever.
 
-**Fix.** When a get of a pack is given up, the node has up to four peers get that very pack ([refusals.go](../../internal/node/refusals.go)). It is stuck if half of them have eight small gets all answered within a second,
+**Fix.** When a get of a pack is given up, the node has up to four peers get that very pack ([refusals.go](../../internal/cluster/storecheck/refusals.go)). It is stuck if half of them have eight small gets all answered within a second,
 while none of its own eight is in four seconds, both before and after. It must also get another object in good time, so a node that is only full or throttled stays. It comes back when it gets the pack, or when its peers have failed three times in a row.
 
 | the store | what happens |

@@ -27,7 +27,7 @@ It took that for its own machine's error, so things went that much early. The tw
 
 **The fix.** A difference of over a minute at the start is kept as a `store.Skew`. Packs, spills, tombstones, groups and transactional ids are stamped by the later clock and expire by the earlier.
 Transactions' timeouts are [counted by their owners](t3-undated-deadline.md). The skew ends when the two clocks agree, or when a peer that has none tells the same time as the store
-(`internal/node/clock.go`), so one machine that is hours off delays nothing. The bucket's own dates lost: they are by the same clock, and an old one may only mean an idle cluster.
+(`internal/cluster/storecheck/clock.go`), so one machine that is hours off delays nothing. The bucket's own dates lost: they are by the same clock, and an old one may only mean an idle cluster.
 
 **The tests.** `TestANodeThatStartsWhileTheStoreIsHoursBehindStampsNothingEarly`, `TestANodeThatStartsWithTwoTimesGoesByBothUntilOneIsBorneOut`, `TestEventsExpireByTheEarliestTimeThatItMayBe`,
 `TestCommitsExpireOnlyWhenBothClocksAgree` and `TestIDsAndTransactionsExpireOnlyWhenBothClocksAgree`.

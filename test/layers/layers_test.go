@@ -43,6 +43,7 @@ var layers = []string{
 	"serve/replica",
 	"serve/feed",
 	"cluster/roles",
+	"cluster/storecheck",
 	"cluster/racing",
 	"cluster",
 	"cluster/roster",
