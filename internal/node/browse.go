@@ -12,6 +12,7 @@ import (
 	"driftlog/internal/cluster/mesh"
 	"driftlog/internal/format"
 	"driftlog/internal/log/lane"
+	"driftlog/internal/serve/metadata"
 )
 
 const (
@@ -44,7 +45,7 @@ type Page struct {
 // Browse reads a page from whichever node owns the partition.
 func (m *Monitor) Browse(ctx context.Context, seek Seek) (Page, error) {
 	if m.InDoubt() {
-		return Page{}, ErrInDoubt
+		return Page{}, metadata.ErrInDoubt
 	}
 	owner, _ := m.Cluster.View().Leader(seek.Partition)
 	if owner == nil {

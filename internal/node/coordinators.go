@@ -6,13 +6,14 @@ import (
 	"driftlog/internal/coordinator/deputy"
 	"driftlog/internal/format"
 	"driftlog/internal/kafka/wire"
+	"driftlog/internal/serve/metadata"
 )
 
 // Coordinators names the brokers that coordinate groups and transactional ids. It implements [api.Coordinators].
 type Coordinators struct {
 	*Table
 	Deputy *deputy.Router
-	Admin  *Admin
+	Admin  *metadata.Admin
 }
 
 // Coordinator implements [api.Coordinators].

@@ -18,6 +18,7 @@ import (
 	"driftlog/internal/cluster/routing"
 	"driftlog/internal/format"
 	"driftlog/internal/httpio"
+	"driftlog/internal/serve/metadata"
 	"driftlog/internal/store"
 )
 
@@ -38,7 +39,7 @@ func (n *Node) serveHTTP() (stop func()) {
 	lag.MustRegister(&LagCollector{Monitor: &n.monitor, Serving: n.serving.Load})
 	// A node that is in doubt still shows its own metrics, which tell why, but nothing of other nodes.
 	scrape := n.unlessInDoubt(promhttp.HandlerFor(prometheus.Gatherers{n.registry, lag}, promhttp.HandlerOpts{}), promhttp.HandlerFor(n.registry, promhttp.HandlerOpts{}))
-	doubtful := http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { n.unready(w, ErrInDoubt.Error()) })
+	doubtful := http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { n.unready(w, metadata.ErrInDoubt.Error()) })
 	// A node that may not serve the cluster, or does not know yet, shows only that.
 	hindered := prometheus.NewRegistry()
 	hindered.MustRegister(hindranceCollector{n})
@@ -136,7 +137,7 @@ func (n *Node) readyz(w http.ResponseWriter, r *http.Request) {
 	case time.Since(health.Reached) > store.GiveUp.At(health.Latency): // a node that is awake asks something every second
 		http.Error(w, "the store has answered nothing recent, as after a pause", http.StatusServiceUnavailable)
 	case n.metadata.InDoubt():
-		n.unready(w, ErrInDoubt.Error())
+		n.unready(w, metadata.ErrInDoubt.Error())
 	// A deserted node stays ready: a load balancer that sends it clients is how it learns that they can come.
 	case n.cluster.View().Fitness.Stuck, n.cluster.View().Self.Condition == format.Slow, n.cluster.View().LacksRoom:
 		http.Error(w, cmp.Or(Trouble(n.cluster.View()), "stuck"), http.StatusServiceUnavailable)

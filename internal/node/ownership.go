@@ -17,6 +17,7 @@ import (
 	"driftlog/internal/log/lane"
 	"driftlog/internal/log/laneio"
 	"driftlog/internal/serve/feed"
+	"driftlog/internal/serve/metadata"
 	"driftlog/internal/serve/replica"
 	"driftlog/internal/sleep"
 	"driftlog/internal/store"
@@ -27,7 +28,7 @@ import (
 type Owner struct {
 	Cluster    *cluster.Cluster
 	Store      *driver.Driver
-	Metadata   *Tracker
+	Metadata   *metadata.Tracker
 	Ownerships *roles.Ownerships
 	// Lanes is what they all share. Each is in Owned while it is served.
 	Lanes    laneio.Config

@@ -8,6 +8,7 @@ import (
 	"driftlog/internal/coordinator/courier"
 	"driftlog/internal/kafka/api"
 	"driftlog/internal/serve/forward"
+	"driftlog/internal/serve/metadata"
 	"driftlog/internal/serve/reading"
 	"driftlog/internal/serve/replica"
 )
@@ -15,7 +16,7 @@ import (
 // joinParts fills in the parts that need the cluster. Nothing runs yet.
 func (n *Node) joinParts() {
 	n.metadata.Cluster = n.cluster
-	n.admin = Admin{Catalog: n.catalog, Cluster: n.cluster, Logger: n.logger}
+	n.admin = metadata.Admin{Catalog: n.catalog, Cluster: n.cluster, Logger: n.logger}
 	n.clock = storecheck.Clock{Cluster: n.cluster, Store: n.store}
 	n.images = replica.Images{Cluster: n.cluster, Replicas: n.replicas, Logger: n.logger}
 	n.owners = forward.Owners{View: n.cluster.View, Mesh: n.cluster.Mesh, OwnLane: n.reads.Owner, Lookup: n.reads.Lookup}
@@ -47,7 +48,7 @@ func (n *Node) newRoutes() *Table {
 // backend names the part that serves each kind of request.
 func (n *Node) backend(table *Table) api.Backend {
 	type access struct {
-		*Tracker
+		*metadata.Tracker
 		auth.Keeper
 	}
 	return api.Backend{

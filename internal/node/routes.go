@@ -15,6 +15,7 @@ import (
 	"driftlog/internal/kafka/steer"
 	"driftlog/internal/kafka/wire"
 	"driftlog/internal/serve/forward"
+	"driftlog/internal/serve/metadata"
 	"driftlog/internal/serve/reading"
 )
 
@@ -30,7 +31,7 @@ type Table struct {
 	Cluster   *cluster.Cluster
 	Reads     *reading.Router
 	Shards    *shard.Host
-	Metadata  *Tracker
+	Metadata  *metadata.Tracker
 	Lingering *forward.Lingering
 	// Activity is told of each client that asks for its map.
 	Activity *fitness.Activity

@@ -31,6 +31,7 @@ import (
 	"driftlog/internal/pause"
 	"driftlog/internal/serve/feed"
 	"driftlog/internal/serve/forward"
+	"driftlog/internal/serve/metadata"
 	"driftlog/internal/serve/reading"
 	"driftlog/internal/serve/replica"
 	"driftlog/internal/sleep"
@@ -65,7 +66,7 @@ func (n *Node) attach(bucket store.Bucket) (err error) {
 	}).ForNode(n.config.Security.offered())
 	n.catalog.MemoryBytes = int(n.config.memory().Catalog)
 	n.topics.Catalog = n.catalog
-	n.metadata = Tracker{
+	n.metadata = metadata.Tracker{
 		Self: n.self.ID, Catalog: n.catalog, Pauses: n.pauses, Security: n.config.Security.offered(),
 		Began: n.began, Serving: n.serving.Load, ShutOut: n.shutOut, Logger: n.logger,
 	}

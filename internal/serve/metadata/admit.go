@@ -1,4 +1,4 @@
-package node
+package metadata
 
 import (
 	"cmp"
