@@ -9,7 +9,7 @@ import (
 	"driftlog/internal/catalog"
 	"driftlog/internal/cluster/routing"
 	"driftlog/internal/format"
-	"driftlog/internal/node"
+	"driftlog/internal/serve/lanes"
 )
 
 const hottestShown, takeoversShown = 5, 6
@@ -52,7 +52,7 @@ type Lane struct {
 
 // A Takeover is known for as long as the node that made it lives.
 type Takeover struct {
-	node.Takeover
+	lanes.Takeover
 	By int32
 }
 

@@ -8,6 +8,7 @@ import (
 	"driftlog/internal/coordinator/courier"
 	"driftlog/internal/kafka/api"
 	"driftlog/internal/serve/forward"
+	"driftlog/internal/serve/lanes"
 	"driftlog/internal/serve/metadata"
 	"driftlog/internal/serve/reading"
 	"driftlog/internal/serve/replica"
@@ -21,11 +22,11 @@ func (n *Node) joinParts() {
 	n.images = replica.Images{Cluster: n.cluster, Replicas: n.replicas, Logger: n.logger}
 	n.owners = forward.Owners{View: n.cluster.View, Mesh: n.cluster.Mesh, OwnLane: n.reads.Owner, Lookup: n.reads.Lookup}
 	n.recipients = courier.Recipients{Transactions: n.transactions.Hear, Groups: n.groups.Hear, OwnLane: n.reads.Owner}
-	n.owner = Owner{
+	n.owner = lanes.Owner{
 		Cluster: n.cluster, Store: n.store, Metadata: &n.metadata, Ownerships: n.ownerships, Lanes: n.lanes, Owned: &n.owned,
 		Feeds: n.source, Replicas: n.replicas, Lost: n.checks.CheckLostLane, Serving: n.serving.Load, Moved: n.metrics.moves,
 	}
-	n.follower = Follower{
+	n.follower = lanes.Follower{
 		Self: n.self.ID, Cluster: n.cluster, Store: n.store, Replicas: n.replicas, Owned: &n.owned, Own: n.owner.Own,
 		AwaitFirstRace: func(ctx context.Context) { n.racer.AwaitFirstRace(ctx) }, // the racer is made later
 		Now:            n.now, Logger: n.logger, Taken: n.metrics.takeovers,

@@ -15,6 +15,7 @@ import (
 	"driftlog/internal/format"
 	"driftlog/internal/log/lane"
 	"driftlog/internal/log/laneio"
+	"driftlog/internal/serve/lanes"
 	"driftlog/internal/serve/reading"
 )
 
@@ -26,7 +27,7 @@ type Monitor struct {
 	Reads     *reading.Router
 	Groups    *group.Coordinator
 	Metrics   prometheus.Gatherer
-	Takeovers func() []Takeover
+	Takeovers func() []lanes.Takeover
 	// InDoubt reports whether the node's ACLs are too old to show anyone events.
 	InDoubt   func() bool
 	Uptime    func() time.Duration
@@ -45,7 +46,7 @@ type Report struct {
 	Acks      []Bucket
 	Spans     []lane.Span
 	Groups    []group.Summary
-	Takeovers []Takeover
+	Takeovers []lanes.Takeover
 }
 
 // A Bucket counts what took at most so long.

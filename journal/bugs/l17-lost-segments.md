@@ -19,7 +19,7 @@ which it has not asked for. If the store will not list the slots, it reads the n
 
 A new owner that had seen nothing itself still went on, though a live node had served the lost segment.
 
-**The fix.** Once its seal has landed it asks every node in reach how far it has seen the lane (`internal/node/witnesses.go`), and opens no epoch short of the furthest answer.
+**The fix.** Once its seal has landed it asks every node in reach how far it has seen the lane (`internal/serve/lanes/witnesses.go`), and opens no epoch short of the furthest answer.
 A node remembers that for as long as it runs, whether it was an owner, a standby or a replica, or was only told. The answers are judged after rule 3, so a slot that was collected is not
 taken for lost. An answer from a later epoch shows the loss of an open record too. A hand-over asks nobody, and no core sends anything new.
 Positions in statements lost: they change 43 times a second. So did a reader's receipt in the store, which could land in a live owner's slot, and be folded.

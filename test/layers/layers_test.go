@@ -38,6 +38,7 @@ var layers = []string{
 	"kafka/wire",
 	"kafka/transport",
 	"admission",
+	"serve/lanes",
 	"serve/metadata",
 	"serve/forward",
 	"serve/reading",

@@ -154,7 +154,7 @@ var lossMutants = []mutant{
 		caughtBy: "TestALaneIsNotTakenOverShortOfWhatAnotherNodeHasServed",
 	},
 	{
-		name: "L17: ask no other node", file: "node/lanes.go",
+		name: "L17: ask no other node", file: "serve/lanes/follower.go", likeliest: "./internal/node",
 		text:     "successor.AskPeers = func",
 		with:     "_ = func",
 		caughtBy: "TestANodeAsksItsPeersBeforeItTakesALaneOver",
