@@ -7,6 +7,7 @@ import (
 	"driftlog/internal/cluster/storecheck"
 	"driftlog/internal/coordinator/courier"
 	"driftlog/internal/kafka/api"
+	"driftlog/internal/kafka/routes"
 	"driftlog/internal/serve/forward"
 	"driftlog/internal/serve/lanes"
 	"driftlog/internal/serve/metadata"
@@ -39,15 +40,15 @@ func (n *Node) joinParts() {
 	}
 }
 
-func (n *Node) newRoutes() *Table {
-	return &Table{
+func (n *Node) newRoutes() *routes.Table {
+	return &routes.Table{
 		ID: n.clusterID, Node: &n.self, Cluster: n.cluster, Reads: n.reads, Shards: n.shards,
 		Metadata: &n.metadata, Lingering: &n.lingering, Activity: &n.activity,
 	}
 }
 
 // backend names the part that serves each kind of request.
-func (n *Node) backend(table *Table) api.Backend {
+func (n *Node) backend(table *routes.Table) api.Backend {
 	type access struct {
 		*metadata.Tracker
 		auth.Keeper
@@ -65,7 +66,7 @@ func (n *Node) backend(table *Table) api.Backend {
 		Access: &access{&n.metadata, &n.admin},
 
 		Routes:       table,
-		Coordinators: &Coordinators{Table: table, Deputy: n.deputy, Admin: &n.admin},
+		Coordinators: &routes.Coordinators{Table: table, Deputy: n.deputy, Admin: &n.admin},
 		Cluster:      table,
 	}
 }

@@ -32,6 +32,7 @@ var layers = []string{
 	"console",
 	"node",
 	"kafka/api",
+	"kafka/routes",
 	"kafka/greeters",
 	"kafka/steer",
 	"kafka/compat",

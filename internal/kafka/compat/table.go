@@ -395,7 +395,7 @@ var table = []workaround{
 		name: "always-a-coordinator", affects: []releases{franzGo.all()},
 		problem: "A member gives up its session if COORDINATOR_NOT_AVAILABLE follows a failure to dial.",
 		remedy:  "While a group has no coordinator, a node names itself, and then holds its requests or answers NOT_COORDINATOR.",
-		code:    "node/deputy.go",
+		code:    "kafka/routes/coordinators.go",
 	},
 	{
 		name: "leave-without-instance", affects: []releases{franzGo.all()},

@@ -1,4 +1,4 @@
-package node
+package routes
 
 import (
 	"driftlog/internal/format"
