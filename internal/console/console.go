@@ -22,7 +22,7 @@ import (
 
 	"driftlog/internal/auth"
 	"driftlog/internal/format"
-	"driftlog/internal/node"
+	"driftlog/internal/monitor"
 )
 
 const (
@@ -41,7 +41,7 @@ const (
 var files embed.FS
 
 type console struct {
-	node     node.Source
+	node     monitor.Source
 	surveys  singleflight.Group
 	latest   atomic.Pointer[survey]
 	browsing chan struct{}
@@ -49,7 +49,7 @@ type console struct {
 }
 
 // New is for [node.Config.Console].
-func New(n node.Source) http.Handler {
+func New(n monitor.Source) http.Handler {
 	c := &console{node: n, browsing: make(chan struct{}, maxBrowsing)}
 	c.latest.Store(&survey{})
 	page, _ := fs.Sub(files, "page")
@@ -112,7 +112,7 @@ func (c *console) events(w http.ResponseWriter, r *http.Request) {
 		http.Error(w, "there is no such partition", http.StatusNotFound)
 		return
 	}
-	seek := node.Seek{Partition: format.Partition{Topic: topic.ID, Index: int32(index)}}
+	seek := monitor.Seek{Partition: format.Partition{Topic: topic.ID, Index: int32(index)}}
 	if millis := r.URL.Query().Get("time"); millis != "" {
 		seek.Millis = new(int64)
 		*seek.Millis, err = strconv.ParseInt(millis, 10, 64)
@@ -128,7 +128,7 @@ func (c *console) events(w http.ResponseWriter, r *http.Request) {
 	}
 }
 
-func (c *console) browse(ctx context.Context, seek node.Seek) (node.Page, error) {
+func (c *console) browse(ctx context.Context, seek monitor.Seek) (monitor.Page, error) {
 	ctx, cancel := context.WithTimeout(ctx, browseTimeout)
 	defer cancel()
 	select {
@@ -136,7 +136,7 @@ func (c *console) browse(ctx context.Context, seek node.Seek) (node.Page, error)
 		defer func() { <-c.browsing }()
 		return c.node.Browse(ctx, seek)
 	case <-ctx.Done():
-		return node.Page{}, ctx.Err()
+		return monitor.Page{}, ctx.Err()
 	}
 }
 

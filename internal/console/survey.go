@@ -9,7 +9,7 @@ import (
 	"driftlog/internal/catalog"
 	"driftlog/internal/format"
 	"driftlog/internal/log/lane"
-	"driftlog/internal/node"
+	"driftlog/internal/monitor"
 )
 
 const (
@@ -25,8 +25,8 @@ const (
 // It never changes.
 type survey struct {
 	at      time.Time
-	reports map[format.NodeID]node.Report
-	spans   node.Spans
+	reports map[format.NodeID]monitor.Report
+	spans   monitor.Spans
 	// rates are events a second, smoothed.
 	rates map[format.Partition]float64
 	// forwarding is the bytes a second that each node passes on to owners.
@@ -46,12 +46,12 @@ type Point struct {
 	AckMedian, AckP99 float64
 }
 
-func (last *survey) next(at time.Time, reports []node.Report, topics *catalog.Snapshot) *survey {
+func (last *survey) next(at time.Time, reports []monitor.Report, topics *catalog.Snapshot) *survey {
 	if at.Sub(last.at) > maxSurveyGap {
 		last = &survey{}
 	}
 	s := &survey{
-		at: at, reports: map[format.NodeID]node.Report{}, spans: node.Spans{},
+		at: at, reports: map[format.NodeID]monitor.Report{}, spans: monitor.Spans{},
 		rates: map[format.Partition]float64{}, forwarding: map[format.NodeID]float64{},
 	}
 	maps.Copy(s.spans, last.spans) // for partitions whose owner has not answered

@@ -11,19 +11,19 @@ import (
 	"driftlog/internal/cluster/routing"
 	"driftlog/internal/format"
 	"driftlog/internal/log/lane"
-	"driftlog/internal/node"
+	"driftlog/internal/monitor"
 )
 
-func reportOf(id format.NodeID, end int64, puts, quickAcks, allAcks float64) node.Report {
-	return node.Report{
+func reportOf(id format.NodeID, end int64, puts, quickAcks, allAcks float64) monitor.Report {
+	return monitor.Report{
 		Node: id, Spans: []lane.Span{{Partition: format.Partition{Topic: 1}, End: end}},
 		Figures: map[string]float64{"driftlog_store_requests_total:claim": puts},
-		Acks:    []node.Bucket{{Seconds: 0.1, Count: quickAcks}, {Seconds: 0.2, Count: allAcks}},
+		Acks:    []monitor.Bucket{{Seconds: 0.1, Count: quickAcks}, {Seconds: 0.2, Count: allAcks}},
 	}
 }
 
 // surveys are two seconds apart.
-func surveys(rounds ...[]node.Report) *survey {
+func surveys(rounds ...[]monitor.Report) *survey {
 	s, at := &survey{}, time.Now()
 	for _, reports := range rounds {
 		at = at.Add(2 * time.Second)
@@ -36,7 +36,7 @@ func near(a, b float64) bool { return math.Abs(a-b) <= 1e-3*b }
 
 func TestRatesAreNotFooledByZombiesOrNewcomers(t *testing.T) {
 	zombie, newcomer := reportOf(2, 900, 7, 0, 0), reportOf(3, 0, 5000, 9, 9)
-	s := surveys([]node.Report{reportOf(1, 1000, 10, 50, 50), zombie}, []node.Report{reportOf(1, 1200, 90, 100, 150), zombie, newcomer})
+	s := surveys([]monitor.Report{reportOf(1, 1000, 10, 50, 50), zombie}, []monitor.Report{reportOf(1, 1200, 90, 100, 150), zombie, newcomer})
 	if p := s.points[0]; p.Events != 100 || p.Puts != 40 || !near(p.AckMedian, 0.1) || !near(p.AckP99, 0.198) {
 		t.Errorf("%+v", p)
 	}
@@ -52,15 +52,15 @@ func TestTheBillCountsRequestsAndWhatRetentionKeeps(t *testing.T) {
 }
 
 func TestBytesThatCrossZonesAreBilledAndEachNodesForwardingShown(t *testing.T) {
-	passing := func(id format.NodeID, forwarded, crossed float64) node.Report {
-		return node.Report{Node: id, Figures: map[string]float64{"driftlog_forwarded_bytes_total": forwarded, "driftlog_cross_zone_bytes_total": crossed}}
+	passing := func(id format.NodeID, forwarded, crossed float64) monitor.Report {
+		return monitor.Report{Node: id, Figures: map[string]float64{"driftlog_forwarded_bytes_total": forwarded, "driftlog_cross_zone_bytes_total": crossed}}
 	}
 	owner, member := &format.Statement{ID: 1, Broker: 1}, &format.Statement{ID: 2, Broker: 2}
 	view := &routing.View{
 		Nodes: []*format.Statement{owner, member},
 		Lanes: []routing.Route{{Owner: owner, Crew: []*format.Statement{member}, Holdings: &format.Holdings{}}},
 	}
-	s := surveys([]node.Report{passing(1, 0, 7), passing(2, 5, 0)}, []node.Report{passing(1, 0, 7+3<<20), passing(2, 5+1<<20, 1<<20)})
+	s := surveys([]monitor.Report{passing(1, 0, 7), passing(2, 5, 0)}, []monitor.Report{passing(1, 0, 7+3<<20), passing(2, 5+1<<20, 1<<20)})
 	o := s.overview(view, &catalog.Snapshot{})
 	if !near(o.Bill.Zones, 101.25) || !slices.Equal(o.Lanes[0].Members, []int32{2}) { // 2 MiB a second is 5,062 GB a month
 		t.Errorf("%+v", o)
@@ -73,10 +73,10 @@ func TestBytesThatCrossZonesAreBilledAndEachNodesForwardingShown(t *testing.T) {
 }
 
 func FuzzReports(f *testing.F) {
-	seed, _ := json.Marshal([][]node.Report{{reportOf(1, 1, 1, 1, 1)}, {reportOf(1, 2, 2, 2, 2)}})
+	seed, _ := json.Marshal([][]monitor.Report{{reportOf(1, 1, 1, 1, 1)}, {reportOf(1, 2, 2, 2, 2)}})
 	f.Add(seed)
 	f.Fuzz(func(_ *testing.T, data []byte) {
-		var rounds [][]node.Report
+		var rounds [][]monitor.Report
 		if json.Unmarshal(data, &rounds) == nil {
 			surveys(rounds...).overview(&routing.View{Nodes: []*format.Statement{{ID: 1}}}, &catalog.Snapshot{})
 		}

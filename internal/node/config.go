@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"driftlog/internal/log/lane"
+	"driftlog/internal/monitor"
 	"driftlog/internal/store"
 )
 
@@ -30,7 +31,7 @@ type Config struct {
 	// HTTP is off if empty.
 	HTTP string
 	// Console makes the pages that are served there, if there are to be any.
-	Console     func(Source) http.Handler
+	Console     func(monitor.Source) http.Handler
 	Profiling   bool
 	Zone        string
 	MemoryBytes int64

@@ -18,6 +18,7 @@ import (
 	"driftlog/internal/cluster/routing"
 	"driftlog/internal/format"
 	"driftlog/internal/httpio"
+	"driftlog/internal/monitor"
 	"driftlog/internal/serve/metadata"
 	"driftlog/internal/store"
 )
@@ -36,7 +37,7 @@ func (n *Node) serveHTTP() (stop func()) {
 	mux.HandleFunc("GET /readyz", n.readyz)
 	// Lag is kept out of the node's own registry, so that gathering that never asks another node.
 	lag := prometheus.NewRegistry()
-	lag.MustRegister(&LagCollector{Monitor: &n.monitor, Serving: n.serving.Load})
+	lag.MustRegister(&monitor.LagCollector{Monitor: &n.monitor, Serving: n.serving.Load})
 	// A node that is in doubt still shows its own metrics, which tell why, but nothing of other nodes.
 	scrape := n.unlessInDoubt(promhttp.HandlerFor(prometheus.Gatherers{n.registry, lag}, promhttp.HandlerOpts{}), promhttp.HandlerFor(n.registry, promhttp.HandlerOpts{}))
 	doubtful := http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { n.unready(w, metadata.ErrInDoubt.Error()) })
@@ -61,8 +62,8 @@ func (n *Node) serveHTTP() (stop func()) {
 }
 
 // consoleSource is made before the parts that it leads to. The console is not asked until the node serves.
-func (n *Node) consoleSource() Source {
-	return Source{
+func (n *Node) consoleSource() monitor.Source {
+	return monitor.Source{
 		ClusterID: func() string { return n.clusterID }, View: func() *routing.View { return n.cluster.View() },
 		Catalog: n.catalog.Snapshot, Survey: n.monitor.Survey, Browse: n.monitor.Browse,
 	}
@@ -140,7 +141,7 @@ func (n *Node) readyz(w http.ResponseWriter, r *http.Request) {
 		n.unready(w, metadata.ErrInDoubt.Error())
 	// A deserted node stays ready: a load balancer that sends it clients is how it learns that they can come.
 	case n.cluster.View().Fitness.Stuck, n.cluster.View().Self.Condition == format.Slow, n.cluster.View().LacksRoom:
-		http.Error(w, cmp.Or(Trouble(n.cluster.View()), "stuck"), http.StatusServiceUnavailable)
+		http.Error(w, cmp.Or(monitor.Trouble(n.cluster.View()), "stuck"), http.StatusServiceUnavailable)
 	default:
 		fmt.Fprintln(w, "ready")
 	}

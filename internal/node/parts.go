@@ -8,6 +8,7 @@ import (
 	"driftlog/internal/coordinator/courier"
 	"driftlog/internal/kafka/api"
 	"driftlog/internal/kafka/routes"
+	"driftlog/internal/monitor"
 	"driftlog/internal/serve/forward"
 	"driftlog/internal/serve/lanes"
 	"driftlog/internal/serve/metadata"
@@ -34,7 +35,7 @@ func (n *Node) joinParts() {
 	}
 	browsing := *n.reads
 	browsing.Activity = nil // the console's reads do not show that clients can reach the node
-	n.monitor = Monitor{
+	n.monitor = monitor.Monitor{
 		Self: n.self.ID, Cluster: n.cluster, Owned: &n.owned, Reads: &browsing, Groups: n.groups, Metrics: n.registry,
 		Takeovers: n.follower.Takeovers, InDoubt: n.metadata.InDoubt, Uptime: n.now, StoreTime: n.store.Time,
 	}

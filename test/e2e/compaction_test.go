@@ -7,7 +7,7 @@ import (
 
 	"github.com/twmb/franz-go/pkg/kgo"
 
-	"driftlog/internal/node"
+	"driftlog/internal/monitor"
 	"driftlog/internal/tools/localcluster"
 )
 
@@ -32,7 +32,7 @@ func TestACompactedTopicIsCleanedAndShownByEveryNodeAndAfterAllAreLost(t *testin
 				}
 				return nil
 			})
-			comesToShow(ctx, t, "http://"+n.HTTPAddr+"/api/events?topic=balances&partition=0&offset=2", func(p node.Page) bool {
+			comesToShow(ctx, t, "http://"+n.HTTPAddr+"/api/events?topic=balances&partition=0&offset=2", func(p monitor.Page) bool {
 				return p.Start == 0 && p.End == 104 && len(p.Events) == 1 && p.Events[0].Offset == 103
 			})
 		}

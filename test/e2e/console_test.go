@@ -18,7 +18,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kgo"
 
 	"driftlog/internal/console"
-	"driftlog/internal/node"
+	"driftlog/internal/monitor"
 	"driftlog/internal/tools/localcluster"
 )
 
@@ -93,8 +93,8 @@ func TestOneNodesConsoleShowsNodesThatServeNoHTTP(t *testing.T) {
 		})
 		for partition := range 4 {
 			for seek, from := range map[string]int{"offset=3": 3, "offset=-2": 38, fmt.Sprint("time=", began.UnixMilli()+6500): 7} {
-				comesToShow(ctx, t, fmt.Sprintf("%s/api/events?topic=payments&partition=%d&%s", site, partition, seek), func(p node.Page) bool {
-					return len(p.Events) == min(40-from, node.PageEvents) && string(p.Events[0].Value.Start) == fmt.Sprint(4*from+partition)
+				comesToShow(ctx, t, fmt.Sprintf("%s/api/events?topic=payments&partition=%d&%s", site, partition, seek), func(p monitor.Page) bool {
+					return len(p.Events) == min(40-from, monitor.PageEvents) && string(p.Events[0].Value.Start) == fmt.Sprint(4*from+partition)
 				})
 			}
 		}
@@ -116,7 +116,7 @@ func TestTheConsoleShowsOnlyWhatACLsAllow(t *testing.T) {
 		t.Errorf("reading without an ACL: %v", err)
 	}
 	s.asRoot("acl allow watcher --topic payments --operation read")
-	comesToShow(s.ctx, t, events, func(node.Page) bool { return true })
+	comesToShow(s.ctx, t, events, func(monitor.Page) bool { return true })
 }
 
 func TestEveryMetricInTheDashboardAndAlertsExists(t *testing.T) {

@@ -31,6 +31,7 @@ var layers = []string{
 	// A node.
 	"console",
 	"node",
+	"monitor",
 	"kafka/api",
 	"kafka/routes",
 	"kafka/greeters",

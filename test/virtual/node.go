@@ -17,6 +17,7 @@ import (
 	"driftlog/internal/console"
 	"driftlog/internal/kafka/transport"
 	"driftlog/internal/log/lane"
+	"driftlog/internal/monitor"
 	"driftlog/internal/node"
 	"driftlog/internal/store"
 	"driftlog/test/virtual/network"
@@ -42,7 +43,7 @@ type Node struct {
 	sigterm  context.CancelFunc
 	exited   chan struct{}
 
-	inside   atomic.Pointer[node.Source] // which may be asked once the node has been ready
+	inside   atomic.Pointer[monitor.Source] // which may be asked once the node has been ready
 	wasReady atomic.Bool
 	frozenAt atomic.Pointer[freeze]
 	killed   atomic.Bool
@@ -60,7 +61,7 @@ func (c *Cluster) launchAt(ip netip.Addr, options []Option) *Node {
 		Store: "s3://virtual", Listen: n.Address, PeerListen: ip.String() + ":9093", HTTP: n.http,
 		MemoryBytes: 2 << 30, Limits: lane.DefaultLimits, LaneLoadBytes: placement.DefaultLaneLoad,
 		Logger: slog.New(slog.NewTextHandler(c.t.Output(), &slog.HandlerOptions{Level: &n.logLevel})).With("at", ip),
-		Console: func(inside node.Source) http.Handler {
+		Console: func(inside monitor.Source) http.Handler {
 			n.inside.Store(&inside)
 			return console.New(inside)
 		},
