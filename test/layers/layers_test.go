@@ -114,6 +114,15 @@ func TestSocketsKnowOnlyOfAdmission(t *testing.T) {
 	}
 }
 
+// Package node only wires the others together, so none of them has a use for it.
+func TestOnlyCommandsAndToolsImportNode(t *testing.T) {
+	for pkg, imports := range internalImports(t) {
+		if slices.Contains(imports, "node") && !strings.HasPrefix(pkg, "tools/") {
+			t.Errorf("internal/%s imports internal/node", pkg)
+		}
+	}
+}
+
 func TestImportsPointDown(t *testing.T) {
 	for pkg, imports := range internalImports(t) {
 		from := layerOf(pkg)
