@@ -76,3 +76,33 @@ func TestAListingThatIsGettingOnIsNotGivenUp(t *testing.T) {
 		}
 	})
 }
+
+// piecemeal deletes one key at a time.
+type piecemeal struct{ *Memory }
+
+func (b piecemeal) Delete(ctx context.Context, keys []string) error {
+	time.Sleep(time.Millisecond)
+	left := &store.Undeleted{Err: errors.New("InternalError")}
+	for at := 1; at < len(keys); at++ {
+		left.At = append(left.At, at)
+	}
+	if err := b.Memory.Delete(ctx, keys[:1]); err != nil || len(left.At) == 0 {
+		return err
+	}
+	return left
+}
+
+// This one is also for the race detector.
+func TestARequestIsNarrowedBesideItsTwinAndWhileItIsReported(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		d, keys := NewDriver(piecemeal{NewMemory()}, DriverOptions{}), strings.Split("abcdefghij", "")
+		deleting := d.Start(t.Context(), store.Request{Op: store.Delete, Class: store.Live, Key: keys[0], Keys: keys, Twins: 2})
+		for range keys {
+			time.Sleep(time.Millisecond)
+			d.Oldest(store.Live)
+		}
+		if err := deleting.Wait().Err; err != nil {
+			t.Error(err)
+		}
+	})
+}

@@ -60,8 +60,10 @@ type job struct {
 	retryAt  instant
 	failures int
 	resent   [reasons]int
-	// lastErr is changed only with the Driver's lock held, since others read it.
+	// lastErr and the copy of the Call's keys are changed only with the Driver's lock held, since others read them.
 	lastErr error
+	key     string
+	keys    []string
 
 	began, overdueAt instant
 }
@@ -91,6 +93,8 @@ func newJob(d *Driver, r store.Request) *job {
 		over:    make(chan struct{}),
 		turn:    make(chan struct{}, 1),
 		lastErr: errNoAnswer,
+		key:     r.Key,
+		keys:    r.Keys,
 	}
 }
 
@@ -265,7 +269,8 @@ func (f *job) send(now instant, why reason) {
 
 func (f *job) launch(now instant, kind store.Attempt, why reason) *attempt {
 	f.makeRoom(now)
-	r := f.call.Request
+	asked := f.call.Request // which the Call may narrow while this attempt is under way
+	r := asked
 	if kind == store.ReadBack {
 		r = store.Request{Op: store.Get, Class: r.Class, Key: r.Key, Range: f.call.ReadBackRange()}
 	}
@@ -280,7 +285,7 @@ func (f *job) launch(now instant, kind store.Attempt, why reason) *attempt {
 	go func() {
 		a.answer = f.driver.exchange(remote.WithMotion(withTap(ctx, a.tap), &a.motion), r, a)
 		cancel()
-		if f.winners.note(f.call.Request, kind, a.answer) && f.driver.wonTwice != nil {
+		if f.winners.note(asked, kind, a.answer) && f.driver.wonTwice != nil {
 			go f.driver.wonTwice(r.Key)
 		}
 		select {
@@ -335,7 +340,9 @@ func (f *job) observe(a *attempt) (store.Result, bool) {
 func (f *job) takeNextStep() {
 	f.letLinger()
 	f.attempts, f.awaited, f.retryAt, f.failures, f.resent = nil, nil, 0, 0, [reasons]int{}
-	f.driver.locked(func(now instant) { f.began, f.overdueAt = now, now+overdueAfter })
+	f.driver.locked(func(now instant) {
+		f.began, f.overdueAt, f.key, f.keys = now, now+overdueAfter, f.call.Key, f.call.Keys
+	})
 }
 
 // backoff is the wait after a failure that had so many before it.

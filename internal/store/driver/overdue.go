@@ -47,8 +47,8 @@ func (d *Driver) Oldest(c store.Class) (oldest Wait, waiting bool) {
 
 // wait is called with the Driver's lock held.
 func (f *job) wait(now instant) Wait {
-	key := f.call.Key
-	if keys := f.call.Keys; len(keys) > 0 {
+	key := f.key
+	if keys := f.keys; len(keys) > 0 {
 		key = fmt.Sprintf("%s (the first of %d)", keys[0], len(keys))
 	}
 	return Wait{Op: f.call.Op, Key: key, Age: now - f.began, Err: f.lastErr}
