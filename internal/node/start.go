@@ -281,6 +281,6 @@ func (n *Node) newRacer(bucket store.Bucket) *racing.Racer {
 		Bucket: bucket, Client: n.store, Latency: func() time.Duration { return n.store.Health().Latency },
 		View: n.cluster.View, Call: n.cluster.Mesh.Call, Founding: n.catalog.Snapshot().Lanes() == 0, MayWrite: n.checks.HoldWrite,
 		Admit:   func() { n.cluster.Update(func(c *cluster.Core) { c.HoldBack(false) }) },
-		Condemn: n.checks.Condemn, Logger: n.logger,
+		Condemn: n.checks.Condemn, EndpointKey: format.UnsafeEndpointKey(n.config.S3Endpoint), Logger: n.logger,
 	})
 }

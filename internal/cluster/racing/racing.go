@@ -33,6 +33,8 @@ const (
 	invitationInterval = 2 * time.Second
 	// maxServed bounds the races that other nodes may run with this one at a time.
 	maxServed = 2 * fanout
+	// A starting node whose puts fail tries again so many times sooner. It still backs off, or its races would take all that a throttled store allows.
+	joiningHaste = 5
 )
 
 var errCannotRace = errors.New("its build cannot race")
@@ -44,6 +46,8 @@ type Config struct {
 	Latency func() time.Duration
 	View    func() *routing.View
 	Call    func(context.Context, *format.Statement, mesh.Service) (net.Conn, error)
+	// EndpointKey is where a node with the same endpoint records that the store has failed its start.
+	EndpointKey string
 	// Founding says that the cluster has no lanes yet.
 	Founding bool
 	// MayWrite is asked before each race.
@@ -91,6 +95,7 @@ func (r *Racer) Run(ctx context.Context) {
 		if admit {
 			admitted, tick = true, timing.KeepAlive
 			r.config.Admit()
+			races.Go(func() { r.watchEndpoint(ctx) })
 		}
 	}
 }
@@ -158,17 +163,31 @@ func (r *Racer) Serve(ctx context.Context, caller format.NodeID, conn net.Conn) 
 }
 
 func (r *Racer) takeInvitations(ctx context.Context) {
+	var taken *race.StoreLine
 	for last := time.Now(); sleep(ctx, timing.KeepAlive); {
 		if v := r.config.View(); v.Self.Condition != format.Starting && len(v.Beating) == 0 && time.Since(last) < invitationInterval {
 			continue
 		}
 		last = time.Now()
-		if line, from := race.Invited(ctx, store.Impatient(r.config.Client), r.config.View().Self.ID); line != nil {
+		if line, from := race.Invited(ctx, store.Impatient(r.config.Client), r.config.View().Self.ID, taken); line != nil {
+			taken = line
 			r.begin(from)
 			r.run(ctx, from, func(ctx context.Context) ([]string, error) {
 				keys, err := race.Accept(ctx, r.config.Bucket, line)
 				return append(keys, line.Spent...), err
 			})
+		}
+	}
+}
+
+// watchEndpoint tests the store again and again while there is a record that it has failed a start through this node's endpoint.
+// The record alone stops no running node, since the one that failed may have had a proxy of its own.
+func (r *Racer) watchEndpoint(ctx context.Context) {
+	for sleep(ctx, store.RetryLater) {
+		if errors.As(race.Recorded(ctx, store.Impatient(r.config.Client), store.Live, r.config.EndpointKey), new(*race.Unsafe)) {
+			self := r.config.View().Self.ID
+			r.begin(self)
+			r.run(ctx, self, func(ctx context.Context) ([]string, error) { return race.Alone(ctx, r.config.Bucket) })
 		}
 	}
 }
@@ -224,7 +243,7 @@ func (r *Racer) finish(peer format.NodeID, err error, failed bool) (excused bool
 		record.backoff = 0
 	}
 	if record.retryAt = now + record.backoff; errors.Is(err, race.ErrInconclusive) && r.config.View().Self.Condition == format.Starting {
-		record.retryAt = now + timing.KeepAlive // its start is to go on as soon as the store is back
+		record.retryAt = now + record.backoff/joiningHaste
 	}
 	return record.excused() && !was
 }

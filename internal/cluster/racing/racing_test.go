@@ -1,6 +1,7 @@
 package racing
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -29,6 +30,8 @@ type gateway struct {
 	// far is how much longer a last byte takes to get there.
 	far     time.Duration
 	failing *atomic.Bool
+	// lockless, if it is set, says when the gateway takes no lock.
+	lockless *atomic.Bool
 }
 
 func (g gateway) PutIfAbsent(ctx context.Context, key string, body [][]byte) error {
@@ -36,6 +39,9 @@ func (g gateway) PutIfAbsent(ctx context.Context, key string, body [][]byte) err
 		return store.ErrThrottled
 	}
 	lock, _ := g.locks.LoadOrStore(key, make(chan struct{}, 1))
+	if g.lockless != nil && g.lockless.Load() {
+		lock = make(chan struct{}, 1)
+	}
 	lock.(chan struct{}) <- struct{}{}
 	defer func() { <-lock.(chan struct{}) }()
 	if _, err := g.Get(ctx, key, store.Range{}); err == nil {
@@ -52,6 +58,9 @@ type testNode struct {
 	side        int // of a partition
 	old, frozen bool
 	condemned   bool
+	// client is the bucket for all but its racing puts, if not the cluster's. endpoint names its way to the store.
+	client   store.Bucket
+	endpoint string
 }
 
 type testCluster struct {
@@ -81,10 +90,11 @@ func (c *testCluster) start(gatewayNumber int, n *testNode) *testNode {
 		return n
 	}
 	n.racer = New(Config{
-		Bucket: n.gateway, Client: driver.NewDriver(c.bucket, driver.DriverOptions{}), Founding: c.founding, Logger: slog.New(slog.DiscardHandler),
-		Latency:  func() time.Duration { return latency },
-		MayWrite: func(context.Context) error { return nil },
-		View:     func() *routing.View { return c.viewOf(n) },
+		Bucket: n.gateway, Client: driver.NewDriver(cmp.Or[store.Bucket](n.client, c.bucket), driver.DriverOptions{}), Founding: c.founding, Logger: slog.New(slog.DiscardHandler),
+		EndpointKey: format.UnsafeEndpointKey(n.endpoint),
+		Latency:     func() time.Duration { return latency },
+		MayWrite:    func(context.Context) error { return nil },
+		View:        func() *routing.View { return c.viewOf(n) },
 		Call: func(_ context.Context, peer *format.Statement, _ mesh.Service) (net.Conn, error) {
 			return c.call(n, peer.ID)
 		},
@@ -238,5 +248,47 @@ func TestANodeWhoseOwnPutsFailIsNotAdmittedUntilTheyWork(t *testing.T) {
 		c.want(time.Minute, 1, 0)
 		failing.Store(false)
 		c.want(5*time.Second, 2, 0)
+	})
+}
+
+type refusesDeletes struct{ store.Bucket }
+
+func (refusesDeletes) Delete(context.Context, []string) error { return errors.New("InternalError") }
+
+// The other node deletes the keys of the race, so a node that ran it again would rightly win them.
+func TestAnInvitationThatIsNotDeletedCondemnsNoSoundStore(t *testing.T) {
+	inCluster(t, func(t *testing.T, c *testCluster) {
+		c.founding = true
+		c.start(0, &testNode{client: refusesDeletes{c.bucket}})
+		c.want(time.Second, 1, 0)
+		c.start(0, &testNode{side: 1})
+		c.want(time.Minute, 2, 0)
+	})
+}
+
+func TestRunningNodesTestAnEndpointAgainThatHasFailedAStart(t *testing.T) {
+	inCluster(t, func(t *testing.T, c *testCluster) {
+		lockless := new(atomic.Bool)
+		c.start(0, &testNode{gateway: gateway{lockless: lockless}, endpoint: "east"})
+		c.want(time.Second, 1, 0)
+		if err := race.Record(t.Context(), driver.NewDriver(c.bucket, driver.DriverOptions{}), format.UnsafeEndpointKey("east"), "two won"); err != nil {
+			t.Fatal(err)
+		}
+		c.want(time.Minute, 1, 0) // the node that failed may have had a proxy of its own
+		lockless.Store(true)
+		c.want(20*time.Second, 1, 1)
+	})
+}
+
+func TestAJoiningNodeBacksOffFromAStoreThatThrottlesIt(t *testing.T) {
+	inCluster(t, func(t *testing.T, c *testCluster) {
+		c.start(0, &testNode{})
+		c.want(time.Second, 1, 0)
+		throttled := new(atomic.Bool)
+		throttled.Store(true)
+		c.start(0, &testNode{gateway: gateway{failing: throttled}})
+		if c.want(time.Minute, 1, 0); c.calls.Load() > 30 {
+			t.Errorf("it began %d races in a minute", c.calls.Load())
+		}
 	})
 }

@@ -27,15 +27,15 @@ var overtaking = store.Wait{RoundTrips: 1, Plus: minHold}
 // A store that checks a key before it has the whole body fails for certain. Each put has a connection of its own, so
 // several gateways behind one name race each other too.
 func Alone(ctx context.Context, bucket store.Bucket) (keys []string, err error) {
-	began, refusals := time.Now(), 0
+	began, refusals, backoff := time.Now(), 0, minHold
 	for rounds := 1; ; rounds++ {
-		r := runRound(ctx, bucket, refusals < minRefusals)
+		r := firstRound(ctx, bucket, refusals < minRefusals)
 		keys, refusals = append(keys, r.keys...), refusals+r.refusals
 		switch {
 		case r.twoWinners:
 			return keys, TwoWinners()
 		case refusals < minRefusals:
-			if !sleep(ctx, time.Duration(rounds)*minHold) {
+			if backoff = min(2*backoff, maxHold); !sleep(ctx, backoff) {
 				return keys, fmt.Errorf("%w (%v)", ErrInconclusive, r.failure)
 			}
 		case rounds >= maxRounds || time.Since(began)+r.took >= roundsTime:
@@ -55,6 +55,27 @@ type round struct {
 	refusals   int           // of puts to keys that have a winner
 	failure    error         // why some put is undecided
 	took       time.Duration // from the last bytes to the answers
+}
+
+// firstRound starts another round whenever the store has long been silent, and returns once one has ended. A put that
+// was sent during an outage may never be answered. The older rounds go on, in case the store is merely slow.
+func firstRound(ctx context.Context, bucket store.Bucket, withOvertaking bool) round {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	ended := make(chan round)
+	for running := 1; ; running++ {
+		go func() { ended <- runRound(ctx, bucket, withOvertaking) }()
+		select {
+		case first := <-ended:
+			cancel()
+			for range running - 1 {
+				other := <-ended
+				first.keys, first.twoWinners = append(first.keys, other.keys...), first.twoWinners || other.twoWinners
+			}
+			return first
+		case <-time.After(store.GiveUp.Plus):
+		}
+	}
 }
 
 func runRound(ctx context.Context, bucket store.Bucket, withOvertaking bool) round {

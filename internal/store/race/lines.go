@@ -42,6 +42,8 @@ type StoreLine struct {
 	client         store.Client
 	out, in        string
 	sent, received int
+	// invitation is the one that this end took up.
+	invitation invitation
 	// Spent are the keys of the messages that have been read. The caller is to delete them.
 	Spent []string
 }
@@ -51,32 +53,40 @@ type invitation struct {
 	Dir  string
 }
 
+// An acceptance names a new place for the race's messages. An invitation can be read again, if its delete fails or its twin lands late.
+// The old messages would then have this node win keys that the other had won and deleted, and so condemn a sound store.
+type acceptance struct{ Dir string }
+
+func (i invitation) acceptanceKey() string { return i.Dir + "accepted" }
+
 // Invite returns a line to a node, if that calls [Invited] within some time. It returns the line with an error too, for its Spent.
 func Invite(ctx context.Context, client store.Client, from, to format.NodeID, within time.Duration) (*StoreLine, error) {
 	ctx, cancel := context.WithTimeout(ctx, within)
 	defer cancel()
-	dir := newDir()
-	l := &StoreLine{client: client, out: dir + "question-", in: dir + "answer-"}
-	if err := l.put(ctx, format.InvitationKey(to), invitation{from, dir}); err != nil {
+	l, i := &StoreLine{client: client}, invitation{from, newDir()}
+	if err := l.put(ctx, format.InvitationKey(to), i); err != nil {
 		return l, err
 	}
-	if l.Receive(ctx, &message{}) != nil {
+	var a acceptance
+	if l.await(ctx, i.acceptanceKey(), &a) != nil || isNoProbe(a.Dir) {
 		l.Spent = append(l.Spent, format.InvitationKey(to))
 		return l, ErrUnanswered
 	}
+	l.out, l.in = a.Dir+"question-", a.Dir+"answer-"
 	return l, nil
 }
 
-// Invited takes up an invitation to a node. The line is nil if there is none, or if the store fails.
-func Invited(ctx context.Context, client store.Client, self format.NodeID) (l *StoreLine, from format.NodeID) {
+// Invited takes up an invitation to a node. The line is nil if the store fails, or if there is no invitation but that of the last line, which may be nil.
+func Invited(ctx context.Context, client store.Client, self format.NodeID, last *StoreLine) (l *StoreLine, from format.NodeID) {
 	var i invitation
 	l, key := &StoreLine{client: client}, format.InvitationKey(self)
-	if found, err := l.get(ctx, key, &i); !found || err != nil || isNoProbe(i.Dir) {
+	if found, err := l.get(ctx, key, &i); !found || err != nil || isNoProbe(i.Dir) || last != nil && last.invitation == i {
 		return nil, 0
 	}
-	l.out, l.in = i.Dir+"answer-", i.Dir+"question-"
+	a := acceptance{newDir()}
+	l.invitation, l.out, l.in = i, a.Dir+"answer-", a.Dir+"question-"
 	client.Start(ctx, store.Request{Op: store.Delete, Class: store.Live, Key: key, Keys: []string{key}})
-	if l.Send(ctx, message{}) != nil {
+	if l.put(ctx, i.acceptanceKey(), a) != nil {
 		return nil, 0
 	}
 	return l, i.From
@@ -89,7 +99,11 @@ func (l *StoreLine) Send(ctx context.Context, message any) error {
 
 func (l *StoreLine) Receive(ctx context.Context, message any) error {
 	l.received++
-	for key := fmt.Sprint(l.in, l.received); ; {
+	return l.await(ctx, fmt.Sprint(l.in, l.received), message)
+}
+
+func (l *StoreLine) await(ctx context.Context, key string, message any) error {
+	for {
 		if found, err := l.get(ctx, key, message); found || err != nil {
 			l.Spent = append(l.Spent, key)
 			return err

@@ -123,3 +123,41 @@ func TestARaceWithoutAKnownLoserIsNoVerdict(t *testing.T) {
 		}
 	})
 }
+
+// silentUntil never answers a put that began before some time.
+type silentUntil struct {
+	store.Bucket
+	back time.Time
+}
+
+func (b silentUntil) PutIfAbsent(ctx context.Context, key string, body [][]byte) error {
+	if time.Now().Before(b.back) {
+		_ = store.AwaitRelease(ctx)
+		<-ctx.Done()
+		return ctx.Err()
+	}
+	return b.Bucket.PutIfAbsent(ctx, key, body)
+}
+
+func TestAStartGoesOnSoonAfterAnOutageThatLeftItsPutsUnanswered(t *testing.T) {
+	for _, outage := range []time.Duration{time.Millisecond, 4 * time.Second, 9 * time.Second} {
+		synctest.Test(t, func(t *testing.T) {
+			back := time.Now().Add(outage)
+			if err := driver.Prove(t.Context(), silentUntil{driver.NewMemory(), back}); err != nil || time.Since(back) > 5*time.Second {
+				t.Errorf("%v after an outage of %v, the proof ended with %v", time.Since(back), outage, err)
+			}
+			time.Sleep(time.Minute) // for the attempts that linger
+		})
+	}
+}
+
+func TestRoundsWithoutAVerdictBackOff(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
+		defer cancel()
+		const keysPerRound = 5
+		if keys, _ := race.Alone(ctx, hidesLosers{driver.NewMemory()}); len(keys) > 7*keysPerRound {
+			t.Errorf("a store that throttles got %d rounds in five seconds", len(keys)/keysPerRound)
+		}
+	})
+}
