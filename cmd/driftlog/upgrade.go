@@ -131,14 +131,14 @@ func (f upgradeFlags) raise(ctx context.Context) (u upgrade, err error) {
 				return u, err
 			}
 		}
-		if err := catalog.Raise(ctx, u.Newest, security); err != nil {
+		if u.Raised, err = catalog.Raise(ctx, u.Newest, security); err != nil {
 			return u, err
 		}
-		u.WriteVersion, u.Raised = u.Newest, true
+		u.WriteVersion, u.RecordsSecurity = u.Newest, u.RecordsSecurity && u.Raised
 	}
 	// Another run may have raised the version with other flags, long ago or just now.
 	if u.WriteVersion.Has(format.SecurityRecord) && security.Authenticates() && !catalog.Snapshot().Policy().Security().Authenticates() {
-		u.Raised, u.RecordsSecurity, refusal = false, false, errors.Join(refusal, errRaisedOpen)
+		refusal = errors.Join(refusal, errRaisedOpen)
 	}
 	if refusal != nil {
 		u.Refusal = refusal.Error()
@@ -155,9 +155,12 @@ func (u upgrade) print(w io.Writer) {
 	case u.WriteVersion == u.Newest:
 		fmt.Fprintf(w, "The write version is %d, which is this build's newest.\n", u.WriteVersion)
 	case u.Refusal == "":
-		fmt.Fprintf(w, "The write version is %d, and can be raised to %d. Until it is:\n", u.WriteVersion, u.Newest)
+		fmt.Fprintf(w, "The write version is %d, and can be raised to %d.\n", u.WriteVersion, u.Newest)
 	default:
-		fmt.Fprintf(w, "The write version is %d, and cannot be raised to %d yet. Until it is:\n", u.WriteVersion, u.Newest)
+		fmt.Fprintf(w, "The write version is %d, and cannot be raised to %d yet.\n", u.WriteVersion, u.Newest)
+	}
+	if len(u.UntilRaised) > 0 {
+		fmt.Fprintln(w, "Until it is raised:")
 	}
 	for _, drawback := range u.UntilRaised {
 		fmt.Fprintln(w, "  -", drawback)

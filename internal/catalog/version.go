@@ -24,13 +24,13 @@ func (s *Snapshot) Admits(offered format.Security) error {
 
 // Raise raises the write version, unless it is that high already. The caller has seen to it that every
 // live node reads the new one. The security that is offered becomes the cluster's in
-// the same slot if the old version had no place for it.
-func (c *Catalog) Raise(ctx context.Context, to format.Version, offered format.Security) error {
-	err := c.Change(ctx, Raising(to, offered))
+// the same slot if the old version had no place for it. It reports whether this call raised it.
+func (c *Catalog) Raise(ctx context.Context, to format.Version, offered format.Security) (raised bool, err error) {
+	err = c.Change(ctx, Raising(to, offered))
 	if errors.Is(err, errNoChange) {
-		return nil
+		return false, nil
 	}
-	return err
+	return err == nil, err
 }
 
 // Raising is the plan that Raise commits.

@@ -30,10 +30,18 @@ func TestAnOldCatalogTakesNothingNewUntilItIsRaisedAndNeverFalls(t *testing.T) {
 	if err := c.ChangeSecurity(t.Context(), func(*format.Security) error { return nil }); !errors.Is(err, format.ErrNotRaised) {
 		t.Errorf("security before the raise: %v", err)
 	}
+	raise := func(to format.Version, offered format.Security, want bool) error {
+		raised, err := c.Raise(t.Context(), to, offered)
+		if raised != want {
+			t.Errorf("a raise to %d with %+v reports %v", to, offered, raised)
+		}
+		return err
+	}
 	err := errors.Join(
 		c.WriteCheckpoint(t.Context()),
-		c.Raise(t.Context(), format.Newest, format.Security{Passwords: true}),
-		c.Raise(t.Context(), format.Oldest, format.Security{}),
+		raise(format.Newest, format.Security{Passwords: true}, true),
+		raise(format.Newest, format.Security{}, false),
+		raise(format.Oldest, format.Security{}, false),
 		c.WriteCheckpoint(t.Context()),
 	)
 	fresh := open(client, 1)

@@ -2,8 +2,10 @@ package e2e
 
 import (
 	"context"
+	"errors"
 	"os/exec"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -55,7 +57,7 @@ func TestTheRaiseNeverOpensASecuredClusterByAccident(t *testing.T) {
 	b.refuses("upgrade --tls-cert node.pem --tls-key node.key", "--no-security")
 	b.refuses("upgrade --super-users root", "needs --sasl")
 	b.refuses(securedUpgrade+" --no-security", "does not go with")
-	b.succeeds(securedUpgrade+" --dry-run", "can be raised")
+	b.succeeds(securedUpgrade+" --dry-run", "can be raised to 2.\n")
 	b.succeeds(securedUpgrade+" --json", `"raised":true`)
 	b.succeeds("upgrade --no-security", "security is unchanged")
 	b.refuses("node --listen 127.0.0.1:0", "requires authentication")
@@ -82,4 +84,24 @@ func TestARaiseThatIsKilledIsFinishedByTheNext(t *testing.T) {
 	b.succeeds(securedUpgrade+" --json", `"write_version":2`)
 	b.succeeds("security show --json", `"super_users":["User:`+fixtureUser+`"]`)
 	wantSoundBucket(b.ctx, t, "file://"+b.dir, fixtureEvents(format.Oldest))
+}
+
+func TestOfTwoRaisesAtOnceOnlyTheOneWhoseFlagsCountSaysThatItRaised(t *testing.T) {
+	ctx, users := begin(t), []string{"alice", "bob"}
+	for range 10 {
+		b := oldBucket{t, ctx, unpack(t, "testdata/format-1.zip")}
+		said, errs := make([][]byte, len(users)), make([]error, len(users))
+		var runs sync.WaitGroup
+		for i, user := range users {
+			runs.Go(func() { said[i], errs[i] = b.command("upgrade --json --sasl plain --super-users " + user).Output() })
+		}
+		runs.Wait()
+		recorded, err := b.command("security show --json").Output()
+		must(t, errors.Join(append(errs, err)...))
+		for i, user := range users {
+			if strings.Contains(string(said[i]), `"raised":true,"records_security":true`) != strings.Contains(string(recorded), user) {
+				t.Fatalf("the run for %s says %s, and the cluster has %s", user, said[i], recorded)
+			}
+		}
+	}
 }
