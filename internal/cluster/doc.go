@@ -21,5 +21,5 @@
 //	what is known   core.go, claims.go and stale.go
 //	what follows    owners.go, crew.go, reserves.go, room.go and readers.go decide, and plan.go makes the view
 //	asking others   fitness.go and balance.go
-//	the shell       cluster.go, and tasks.go for what it repeats
+//	the shell       cluster.go, tasks.go for what it repeats, and await.go for those who wait on it
 package cluster

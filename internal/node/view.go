@@ -9,7 +9,7 @@ import (
 	"driftlog/internal/kafka/transport"
 )
 
-// This file is the node's side of the cluster: what it waits for there, and what it says of itself.
+// This file is what the node tells the cluster of itself, and what its parts ask of the view.
 
 func (n *Node) layout() catalog.Layout { return n.cluster.View().Layout }
 

@@ -15,7 +15,7 @@ record was not emptied, and gets a new record as before.
 
 That check is made once. A node that had been paused all along wrote and deleted for a round trip after it woke, until it had read the cluster's record.
 
-**The fix.** After a pause, every new put and delete waits for that read (`holdWrite`), and a node that has found the bucket replaced sends none.
+**The fix.** After a pause, every new put and delete waits for that read (`HoldWrite`), and a node that has found the bucket replaced sends none.
 The test is `TestANodeThatWakesInAnotherClustersBucketChangesNothingThere`. It costs a woken node's first writes one round trip. If the read is not answered in four, or half a second, they go on.
 
 ## Requests that land late

@@ -20,6 +20,7 @@ import (
 
 var errBehind = errors.New("this node was paused, and has not been able to read the users and ACLs since")
 
+// KeepUp catches up after each pause, and takes a peer's catalog when the store does not supply what that peer has.
 func (t *Tracker) KeepUp(ctx context.Context) {
 	for {
 		_ = t.CatchUp(ctx) // which is tried again in the next round
@@ -100,7 +101,7 @@ func (t *Tracker) borrowCatalog(ctx context.Context, slots int64) bool {
 	return err == nil
 }
 
-// Lend does not let two nodes that wake together vouch for each other.
+// Lend answers [mesh.Catalog]. It does not let two nodes that wake together vouch for each other.
 func (t *Tracker) Lend(context.Context, struct{}) ([]byte, error) {
 	if t.Behind() {
 		return nil, errBehind

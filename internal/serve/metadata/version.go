@@ -19,6 +19,7 @@ func (t *Tracker) WriteVersion() format.Version {
 	return max(t.Catalog.Snapshot().WriteVersion(), format.Version(t.versionSeen.Load()))
 }
 
+// NoteVersion is told the write version of each lane that the node takes.
 func (t *Tracker) NoteVersion(v format.Version) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
@@ -46,7 +47,7 @@ func (t *Tracker) AwaitRaise(ctx context.Context) {
 	}
 }
 
-// Refresh shuts the node out, for good, if the catalog goes on in a version that it cannot read.
+// Refresh reads the catalog to its end. It shuts the node out, for good, if the catalog goes on in a version that it cannot read.
 func (t *Tracker) Refresh(ctx context.Context) error {
 	began := t.now()
 	err := explainTooOld(t.Catalog.Refresh(ctx))

@@ -16,6 +16,7 @@
 //	read.go     what readers are told
 //	set.go      a node's [Set] of them: which it keeps, and which have a feed
 //	zones.go    who serves the readers that name a zone
+//	images.go   borrowing a stale lane's image from a peer
 //	shell.go    goroutines and timers
 //
 // All but the last are pure, and the simulator runs them.
