@@ -68,13 +68,9 @@ func (w dialWatch) Log(_ kgo.LogLevel, message string, keysAndValues ...any) {
 
 // OnBrokerConnect is called after the handshake, and before the client uses the connection or acts on the error.
 func (w dialWatch) OnBrokerConnect(broker kgo.BrokerMetadata, took time.Duration, conn net.Conn, err error) {
-	s, address := w.session, any(hostPort(broker.Host, broker.Port))
-	if conn != nil && address == s.frontDoor {
-		address, _ = s.ledTo.Load(conn.LocalAddr().String())
-	}
-	name, _ := s.advertisers.Load(address)
+	s := w.session
 	e := history.Entry{Kind: history.DialFailed, ID: dialOf(err), Client: w.client, Value: int64(broker.NodeID), Asked: s.Now() - took}
-	e.Node, _ = name.(string)
+	e.Node = s.nodeBehind(hostPort(broker.Host, broker.Port), conn)
 	if tapped, ok := conn.(*tap); ok && err == nil {
 		e.Kind = history.LookupSent
 		tapped.lookup.Store(&e)

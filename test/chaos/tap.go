@@ -41,6 +41,8 @@ type tap struct {
 
 	mu      sync.Mutex
 	waiting map[int32]question // by correlation id
+	// timed has every request of a consumer that awaits its answer, by correlation id.
+	timed map[int32]history.Entry
 	// fetched are the partitions of the connection's fetch session.
 	fetched map[int32]bool
 }
@@ -52,7 +54,10 @@ type question struct {
 }
 
 func (s *session) tap(conn net.Conn, address string, watches func(client string) bool) net.Conn {
-	return &tap{Conn: conn, session: s, id: s.ids.Add(1), address: address, watches: watches, waiting: map[int32]question{}, fetched: map[int32]bool{}}
+	return &tap{
+		Conn: conn, session: s, id: s.ids.Add(1), address: address, watches: watches,
+		waiting: map[int32]question{}, timed: map[int32]history.Entry{}, fetched: map[int32]bool{},
+	}
 }
 
 func (t *tap) Write(bytes []byte) (int, error) {
@@ -68,6 +73,9 @@ func (t *tap) Read(bytes []byte) (int, error) {
 
 func (t *tap) Close() error {
 	t.mu.Lock()
+	for correlation := range t.timed {
+		t.stopTiming(correlation)
+	}
 	for correlation, q := range t.waiting {
 		if t.endWait(q); q.Key() == kmsg.Fetch.Int16() {
 			delete(t.waiting, correlation)
@@ -108,6 +116,9 @@ func (t *tap) asked(frame []byte) {
 	key, version, correlation, client := kmsg.Key(reader.Int16()), reader.Int16(), reader.Int32(), reader.NullableString()
 	if client == nil || !t.watches(*client) {
 		return
+	}
+	if isConsumer(*client) {
+		t.startTiming(key, correlation, *client)
 	}
 	if *client == seekerID {
 		t.session.Record(history.Entry{Kind: history.Requested, Client: seekerID, Node: t.session.nodeAt(t.address)})
@@ -226,8 +237,9 @@ func (t *tap) answered(frame []byte) {
 	q, found := t.waiting[correlation]
 	delete(t.waiting, correlation)
 	t.endWait(q)
+	t.stopTiming(correlation)
 	t.mu.Unlock()
-	if !found || q.Key() == kmsg.Fetch.Int16() || q.entry.Kind == history.LookupLost {
+	if !found || q.Key() == kmsg.Fetch.Int16() && !isConsumer(q.entry.Client) || q.entry.Kind == history.LookupLost {
 		return
 	}
 	response, err := decodeResponse(frame, q.Request)
@@ -245,6 +257,8 @@ func (t *tap) answered(frame []byte) {
 	switch response := response.(type) {
 	case *kmsg.ProduceResponse:
 		t.recordRefusals(q, response)
+	case *kmsg.FetchResponse:
+		t.recordFetchRefusal(q, response)
 	case *kmsg.OffsetCommitResponse:
 		t.recordCommitted(q, response)
 	case *kmsg.OffsetFetchResponse:

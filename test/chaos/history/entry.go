@@ -86,7 +86,9 @@ const (
 	Waited   Kind = "waited"   // Client's fetch of Partition was long unanswered by Node; At it was answered or given up
 	Failed   Kind = "failed"   // Client gave its application the error in Text
 
-	LookupLost Kind = "lookup-lost" // Client, a member of the run's own, got no answer to the FindCoordinator that it sent Node
+	KeptWaiting  Kind = "kept-waiting"  // as Waited, for any request of a consumer; Text names the request
+	FetchRefused Kind = "fetch-refused" // Node gave Code to a fetch of Client, a consumer
+	LookupLost   Kind = "lookup-lost"   // Client, a member of the run's own, got no answer to the FindCoordinator that it sent Node
 
 	// These are recorded only of the run's own classic members. Value is the broker's id, and negative for a seed.
 	DialFailed Kind = "dial-failed" // Client got no working connection to Node; ID is set if it was refused
