@@ -253,6 +253,20 @@ chaos-features: build-chaos ## The same for about six minutes, with transactions
 	rm -rf .cache/chaos-features
 	./driftlog-chaos --features transactions,compaction --seed $(CHAOS_FEATURES_SEED) --duration 2m30s --dir .cache/chaos-features $(CHAOS_FLAGS)
 
+# So were this seed, its episodes and its rate. The episodes are those that change a lane's owner or leave a zombie.
+CHAOS_ALL_FEATURES_SEED ?= 4201
+CHAOS_ALL_FEATURES_EPISODES := \
+	--only "kill the instant after an ack,freeze the instant after an ack,isolate the instant after an ack" \
+	--only "stutter,zombie,two zombies on one lane,kill the successor,die with puts on their way,replace all" \
+	--only "cut between nodes,one node's store is unwell" \
+	--only "cut a member from its owner,owner and standby fail together,a node fails as lanes split"
+
+.PHONY: chaos-all-features
+chaos-all-features: build-chaos ## Five minutes with transactions, compaction, KIP-848 groups, DeleteRecords and TLS, which fail only on safety
+	rm -rf .cache/chaos-all-features
+	./driftlog-chaos --features transactions,compaction,deletion --secure --uncapped --safety-only --require-all-features \
+		--seed $(CHAOS_ALL_FEATURES_SEED) --rate 500 --duration 90s $(CHAOS_ALL_FEATURES_EPISODES) --dir .cache/chaos-all-features $(CHAOS_FLAGS)
+
 .PHONY: bench-archive
 bench-archive: ## Seek in 14 days of index, and replay packs (about 6 minutes and 10 GB)
 	go test ./internal/log/archive/ -run '^$$' -bench Fortnight

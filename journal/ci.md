@@ -28,6 +28,7 @@ The last two columns are from a run of `.ci/run` on 32 cores, which took 22:42. 
 |---|--:|--:|--:|--:|--:|
 | `chaos` | not measured | about 15:00 | 12 | 0:13 | 16:41 |
 | `chaos-fresh` | not measured | about 15:00 | 8 | 0:13 | 17:01 |
+| `chaos-all-features` | about 1,400 | about 4:40, on 8 cores | 8 | about 17:15 | not measured; by these times it adds about 1:40 to the whole |
 | `test-clients` | 2,170 | 8:11 | 12 | 0:13 | 9:50 |
 | `mutants` | 2,970 | 8:20 | 12 | 10:04 | 8:04 |
 | `test-apps` | 1,820 | 8:35, on 6 cores, with its downloads | 12 | 16:52 | 6:33 |

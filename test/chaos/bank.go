@@ -47,7 +47,8 @@ func (s *session) startBank(p *phases, libraries []library) {
 		}
 		return events
 	}
-	edges := []library{s.franz("franz-go-edge", network.DialEdge), s.franz("franz-go-tv1-edge", network.DialEdge, beforeKIP890)}
+	older, olderVersions := s.olderFranz()
+	edges := []library{s.franz("franz-go-edge", network.DialEdge), s.franz(older+"-edge", network.DialEdge, olderVersions)}
 	edges[0].lateRequests, edges[1].lateRequests = true, true
 	libraries = slices.Concat(libraries, edges)
 	for _, library := range slices.Repeat(libraries, payersEach) {
@@ -59,13 +60,13 @@ func (s *session) startBank(p *phases, libraries []library) {
 		p.writers.Go((&transactor{author: a, phases: p, job: &teller{author: a, partition: partition}, lastRead: lastRead}).run)
 	}
 	for range membersPerGroup {
-		classic, serverSide := s.newAuthor("copier", library{name: "franz-go-tv1"}), s.newAuthor("copier", library{name: "franz-go"})
+		classic, serverSide := s.newAuthor("copier", library{name: older}), s.newAuthor("copier", library{name: "franz-go"})
 		p.writers.Go(func() {
-			classic.copyAndCrash(p, classicCopiers, beforeKIP890, kgo.SessionTimeout(crashingSession), kgo.HeartbeatInterval(time.Second))
+			classic.copyAndCrash(p, classicCopiers, olderVersions, kgo.SessionTimeout(crashingSession), kgo.HeartbeatInterval(time.Second))
 		})
 		p.writers.Go(func() { serverSide.copyAndCrash(p, serverSideCopiers, kgo.ServerSideBalancer()) })
 	}
-	old, newest := s.franz("franz-go-tv1-straggling", network.DialStraggling, beforeKIP890), s.franz("franz-go-straggling", network.DialStraggling)
+	old, newest := s.franz(older+"-straggling", network.DialStraggling, olderVersions), s.franz("franz-go-straggling", network.DialStraggling)
 	for _, library := range []library{old, old, old, newest} {
 		library.lateRequests = true
 		p.writers.Go((&transactor{author: s.newAuthor("payer", library), phases: p, job: payer{}, lastRead: lastRead}).run)
@@ -93,6 +94,9 @@ func (payer) fill(t *transaction) (finish func() error) {
 		t.write(history.Entry{Topic: history.Postings, Partition: partition, Key: fmt.Sprintf("account%d.%d", partition, t.random.IntN(accountsEach)), Value: amount})
 		if t.hasMixed() {
 			t.write(t.update(history.Mixed))
+		}
+		if t.writesTrimmed() {
+			t.write(t.update(oneOf(t.random, history.TrimmedTopics...)))
 		}
 		if t.random.IntN(mostLegs) == 0 {
 			sleep(t.life, between(t.random, 0, commitLength))

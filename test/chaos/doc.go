@@ -10,8 +10,8 @@
 // schedule.go and faults_crew.go list every episode of trouble, and deal.go puts them in order.
 //
 //	the load     session.go, load.go and tide.go; consumers.go, churn.go, strays.go and foreign.go are more of its clients
-//	features     features.go starts the clients of transactions.go, bank.go and tables.go; features_*.go are their libraries
-//	its record   event.go makes events, and tap.go overhears connections
+//	features     features.go starts the clients of transactions.go, bank.go, tables.go and deletions.go; features_*.go are their libraries
+//	its record   event.go makes events, and tap*.go overhear connections
 //	questions    probes.go, copies.go and watch.go during a run, audit.go after it; wire.go asks one node
 //	             directly, and routes.go tells an owner from the node that a client is sent to
 //	the faults   rig.go runs the cluster, secure.go with TLS; faults*.go and overload.go break it

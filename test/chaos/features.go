@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
+	"maps"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -60,15 +61,28 @@ func (s *session) featureTopics() (topics []topicPlan) {
 	if s.hasMixed() {
 		topics = append(topics, topicPlan{history.Mixed, tablePartitions, compacted})
 	}
+	if s.has(history.Deletion) {
+		both := maps.Clone(compacted)
+		both["cleanup.policy"], both["retention.ms"] = new("compact,delete"), new("-1")
+		topics = append(topics, topicPlan{history.Trimmed, tablePartitions, kept}, topicPlan{history.TrimmedTable, tablePartitions, both})
+	}
 	return topics
+}
+
+func (t topicPlan) isTrimmed() bool { return slices.Contains(history.TrimmedTopics, t.label) }
+
+// untrimmedTopics are those of the features that can always be read from offset 0.
+func (s *session) untrimmedTopics() []topicPlan {
+	return slices.DeleteFunc(s.featureTopics(), topicPlan.isTrimmed)
 }
 
 func (s *session) hasMixed() bool { return s.has(history.Transactions) && s.has(history.Compaction) }
 
 // A library makes the clients of one kind.
 type library struct {
-	name string
-	open func(life context.Context, role role) featureClient
+	name    string
+	open    func(life context.Context, role role) featureClient
+	isFranz bool
 	// lateRequests says that its links deliver requests after their retries.
 	lateRequests bool
 }
@@ -112,7 +126,8 @@ func (s *session) startFeatures(p *phases, load Load) (err error) {
 	if s.featureLog, err = newLog("franz-go"); err != nil {
 		return err
 	}
-	libraries := []library{s.franz("franz-go", dialDirectly), s.franz("franz-go-tv1", dialDirectly, beforeKIP890)}
+	older, olderVersions := s.olderFranz()
+	libraries := []library{s.franz("franz-go", dialDirectly), s.franz(older, dialDirectly, olderVersions)}
 	for _, name := range load.Foreign {
 		log, err := newLog(name)
 		if err != nil {
@@ -133,6 +148,9 @@ func (s *session) startFeatures(p *phases, load Load) (err error) {
 	}
 	if s.has(history.Compaction) {
 		s.startTables(p, libraries)
+	}
+	if s.has(history.Deletion) {
+		s.startDeletions(p)
 	}
 	for _, library := range libraries {
 		a := s.newAuthor("scanner", library)
@@ -253,7 +271,7 @@ func (a *author) scanAgainAndAgain(p *phases) {
 	defer end()
 	client, reached := a.library.open(life, a.role()), map[string]int64{}
 	for sleep(p.writing, scanInterval) {
-		topic := oneOf(a.random, a.featureTopics()...)
+		topic := oneOf(a.random, a.untrimmedTopics()...)
 		partition, from := a.random.Int32N(topic.partitions), int64(0)
 		place := fmt.Sprint(topic.label, partition)
 		if a.random.IntN(2) == 0 {
@@ -271,7 +289,7 @@ func (s *session) followFeatures(life context.Context, uncommitted bool, saw fun
 		options = append(options, kgo.FetchIsolationLevel(kgo.ReadCommitted()))
 	}
 	var topics []string
-	for _, topic := range s.featureTopics() {
+	for _, topic := range s.untrimmedTopics() {
 		topics = append(topics, s.nameOf(topic.label))
 	}
 	client := s.newClient(life, ownClientPrefix+read.Client, dialDirectly, append(options, kgo.ConsumeTopics(topics...))...)
@@ -395,21 +413,28 @@ func (s *session) auditFeatures(ctx context.Context) error {
 			return errors.Join(s.askStable(ctx, kadm.NewClient(watcher), true), s.askGroups(ctx, watcher, history.Entry{Final: true}))
 		})
 	}
+	ctx, cancel = context.WithTimeout(context.WithoutCancel(ctx), patience) // a transaction that hangs leaves the time to read
+	defer cancel()
 	var scans []history.Entry
 	for _, topic := range s.featureTopics() {
+		var starts map[int32]int64
+		if topic.isTrimmed() {
+			var err error
+			if starts, err = s.auditStarts(ctx, topic.label); err != nil {
+				return errors.Join(failures, err)
+			}
+		}
 		for _, p := range upTo(int(topic.partitions)) {
-			e := history.Entry{Client: featureMark + "audit", Topic: topic.label, Partition: p, Final: true}
+			e := history.Entry{Client: featureMark + "audit", Topic: topic.label, Partition: p, Offset: starts[p], Final: true}
 			scans = append(scans, e)
 			e.Uncommitted = true
 			scans = append(scans, e)
 		}
 	}
-	ctx, cancel = context.WithTimeout(context.WithoutCancel(ctx), patience) // a transaction that hangs leaves the time to read
-	defer cancel()
 	client := s.newFranz(ctx, role{name: featureMark + "audit"}, dialDirectly, patiently)
 	together(scans, func(e history.Entry) {
 		e.Asked = s.Now()
-		if records, position, err := client.scanAt(!e.Uncommitted, s.nameOf(e.Topic), e.Partition, 0); err == nil {
+		if records, position, err := client.scanAt(!e.Uncommitted, s.nameOf(e.Topic), e.Partition, e.Offset); err == nil {
 			s.recordScan(e, records, position)
 		} else {
 			s.Record(history.Entry{Kind: history.Stuck, Text: fmt.Sprintf("the audit of %s/%d: %v", e.Topic, e.Partition, err)})

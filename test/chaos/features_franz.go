@@ -46,7 +46,15 @@ type franzClient struct {
 }
 
 func (s *session) franz(name string, dial dialer, options ...kgo.Opt) library {
-	return library{name: name, open: func(life context.Context, r role) featureClient { return s.newFranz(life, r, dial, options...) }}
+	return library{name: name, isFranz: true, open: func(life context.Context, r role) featureClient { return s.newFranz(life, r, dial, options...) }}
+}
+
+// olderFranz gives the name and the versions of the franz-go clients that do without KIP-890, unless the run has none.
+func (s *session) olderFranz() (name string, versions kgo.Opt) {
+	if s.uncapped {
+		return "franz-go", sinceKIP890
+	}
+	return "franz-go-tv1", beforeKIP890
 }
 
 func (s *session) newFranz(life context.Context, r role, dial dialer, options ...kgo.Opt) *franzClient {

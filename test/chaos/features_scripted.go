@@ -16,9 +16,10 @@ import (
 )
 
 // scriptSettings follow the recommended ones. A transaction does not linger, and a fetch must fit in its timeout.
+// A consumer that is in no group may go back to its seed only by the rebootstrap timer, once all nodes are replaced. That has the value in docs/failover.md.
 var scriptSettings = map[string]clients.Settings{
-	"java":       {"consumer.request.timeout.ms": "3000", "consumer.fetch.max.wait.ms": "100"},
-	"librdkafka": {"producer.linger.ms": "5", "consumer.socket.timeout.ms": "3000", "consumer.fetch.wait.max.ms": "100"},
+	"java":       {"consumer.request.timeout.ms": "3000", "consumer.fetch.max.wait.ms": "100", "consumer.metadata.recovery.rebootstrap.trigger.ms": "10000"},
+	"librdkafka": {"producer.linger.ms": "5", "consumer.socket.timeout.ms": "3000", "consumer.fetch.wait.max.ms": "100", "consumer.metadata.recovery.rebootstrap.trigger.ms": "10000"},
 }
 
 // A scriptedClient is Java or librdkafka.

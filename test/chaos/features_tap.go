@@ -1,6 +1,7 @@
 package chaos
 
 import (
+	"crypto/tls"
 	"slices"
 
 	"github.com/twmb/franz-go/pkg/kmsg"
@@ -8,12 +9,16 @@ import (
 	"driftlog/test/chaos/history"
 )
 
-// The tap records only the error codes that the features' clients get, and which protocol ends their transactions.
+// The tap records only the error codes that the features' clients get, which protocols their transactions and groups use, and whether over TLS.
 
-var transactionKeys = []kmsg.Key{kmsg.Produce, kmsg.InitProducerID, kmsg.AddPartitionsToTxn, kmsg.AddOffsetsToTxn, kmsg.TxnOffsetCommit, kmsg.EndTxn}
+var (
+	// The successes of notableKeys are recorded too.
+	notableKeys = []kmsg.Key{kmsg.InitProducerID, kmsg.EndTxn, kmsg.ConsumerGroupHeartbeat}
+	featureKeys = append([]kmsg.Key{kmsg.Produce, kmsg.AddPartitionsToTxn, kmsg.AddOffsetsToTxn, kmsg.TxnOffsetCommit}, notableKeys...)
+)
 
 func (t *tap) awaitCodes(key kmsg.Key, version int16, correlation int32, client string) {
-	if !slices.Contains(transactionKeys, key) {
+	if !slices.Contains(featureKeys, key) {
 		return
 	}
 	q := question{key.Request(), history.Entry{
@@ -29,7 +34,7 @@ func (t *tap) recordCodes(q question, response kmsg.Response) {
 	codes := codesIn(response)
 	slices.Sort(codes)
 	for _, code := range slices.Compact(codes) {
-		if code != 0 || q.Key() == kmsg.EndTxn.Int16() || q.Key() == kmsg.InitProducerID.Int16() {
+		if code != 0 || slices.Contains(notableKeys, kmsg.Key(q.Key())) {
 			t.recordCode(q, code)
 		}
 	}
@@ -37,6 +42,7 @@ func (t *tap) recordCodes(q question, response kmsg.Response) {
 
 func (t *tap) recordCode(q question, code int16) {
 	q.entry.Code, q.entry.Node = code, t.session.nodeAt(t.address)
+	_, q.entry.TLS = t.Conn.(*tls.Conn)
 	t.session.Record(q.entry)
 }
 
@@ -47,6 +53,8 @@ func codesIn(response kmsg.Response) (codes []int16) {
 	case *kmsg.AddOffsetsToTxnResponse:
 		return []int16{response.ErrorCode}
 	case *kmsg.EndTxnResponse:
+		return []int16{response.ErrorCode}
+	case *kmsg.ConsumerGroupHeartbeatResponse:
 		return []int16{response.ErrorCode}
 	case *kmsg.ProduceResponse:
 		for _, p := range appended(response) {

@@ -37,6 +37,8 @@ type Load struct {
 	Foreign []string
 	// Features add clients and topics of their own, and change nothing for the others.
 	Features []history.Feature
+	// Uncapped has every franz-go client use KIP-890. Without it the open bug old-transactions-fail fails most runs with transactions.
+	Uncapped bool
 	// Dir is for their logs.
 	Dir string
 }

@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"driftlog/test/chaos/history"
@@ -26,16 +27,20 @@ func beginSession(load Load, memoryBytes int64, lacks ...history.Means) (*sessio
 		}
 	}
 	for _, feature := range load.Features {
-		if feature != history.Transactions && feature != history.Compaction {
-			return nil, fmt.Errorf("there is no feature %q; choose from %s and %s", feature, history.Transactions, history.Compaction)
+		if !slices.Contains(history.AllFeatures, feature) {
+			return nil, fmt.Errorf("there is no feature %q; choose from %q", feature, history.AllFeatures)
 		}
+	}
+	has := func(feature history.Feature) bool { return slices.Contains(load.Features, feature) }
+	if has(history.Deletion) && !(has(history.Transactions) && has(history.Compaction)) {
+		return nil, fmt.Errorf("the feature %s needs %s and %s too", history.Deletion, history.Transactions, history.Compaction)
 	}
 	if err := os.MkdirAll(load.Dir, 0o755); err != nil {
 		return nil, err
 	}
 	began := history.Entry{Text: fmt.Sprintf("chaos-%d", load.Seed), Value: memoryBytes, Lacks: lacks, Features: load.Features}
 	recorder, err := history.Create(filepath.Join(load.Dir, HistoryFile), began)
-	return &session{Recorder: recorder, seed: load.Seed}, err
+	return &session{Recorder: recorder, seed: load.Seed, uncapped: load.Uncapped}, err
 }
 
 // withRig starts a history and a cluster in load.Dir, and ends both after use.

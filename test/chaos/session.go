@@ -59,6 +59,7 @@ type session struct {
 	// featureLog takes the logs of the features' transactional franz-go clients.
 	featureLog io.Writer
 	security   *security
+	uncapped   bool // see Load
 
 	ids       atomic.Int64 // of faults, connections and requests
 	producers atomic.Uint32

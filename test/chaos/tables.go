@@ -32,6 +32,9 @@ func (a *author) update(topic string) history.Entry {
 	return e
 }
 
+// writesTrimmed leaves out Java and librdkafka, which can fail on a late retry of a deleted batch: see the known misses in docs/guarantees.md.
+func (a *author) writesTrimmed() bool { return a.has(history.Deletion) && a.library.isFranz }
+
 // updateTables has no transactions. It has a new client, with another codec, now and then, but never crashes: so every event's fate is known.
 func (a *author) updateTables(p *phases) {
 	for p.writing.Err() == nil {
@@ -45,6 +48,9 @@ func (a *author) updateTables(p *phases) {
 				topic := history.Table
 				if a.hasMixed() {
 					topic = oneOf(a.random, history.Table, history.Table, history.Mixed)
+				}
+				if a.writesTrimmed() {
+					topic = oneOf(a.random, topic, topic, history.Trimmed, history.TrimmedTable)
 				}
 				client.send(a.write(a.update(topic)))
 			}

@@ -34,7 +34,7 @@ func (t *tap) stopTiming(correlation int32) {
 	}
 }
 
-// recordFetchRefusal records the first error in an answer, if it has any.
+// recordFetchRefusal records the first error in an answer, if it has any. That is for whoever looks into a late delivery: it excuses none.
 func (t *tap) recordFetchRefusal(q question, response *kmsg.FetchResponse) {
 	code := response.ErrorCode
 	for _, topic := range response.Topics {

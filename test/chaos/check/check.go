@@ -51,7 +51,7 @@ func History(entries iter.Seq2[history.Entry, error]) (*Report, error) {
 		report: newReport(), producers: map[uint32][]event{}, partitions: map[partitionKey]*partition{},
 		readers: map[string]map[partitionKey]position{}, groups: map[groupKey]*groupPartition{},
 		drained: map[string]bool{}, lastDrop: map[string]history.Entry{}, mortals: mortals{lives: map[string]history.Entry{}},
-		commits: map[commitKey]*proof{}, deliveries: deliveries{groupOf: map[string]string{}, lives: map[string]span{}},
+		commits: map[commitKey]*proof{}, deliveries: newDeliveries(),
 	}
 	c.rejoined = map[string]time.Duration{}
 	c.lookups = lookups{tries: map[string][]history.Entry{}, complaints: map[string][]history.Entry{}, asking: map[string]history.Entry{}}
@@ -112,12 +112,14 @@ func (c *checker) take(e history.Entry) {
 		c.expect(Seeks, e.Offset == e.Value, e.At, "a seek to %s in %v gives %d, and the first such event is at %d", e.Text, c.partition(e), e.Offset, e.Value)
 	case history.Assigned:
 		c.assigned(e)
+		c.deliveries.followSession(e)
 	case history.Commit, history.Committed, history.Resumed:
 		c.groupPartition(e).take(c, e)
 	case history.Latest, history.Earliest, history.EpochEnd, history.OutOfRange, history.NoTopic, history.StaleID:
 		c.answered(e)
 	case history.Begun, history.Wrote, history.Stored, history.Offered, history.Fenced, history.Committing, history.Ended,
-		history.AbortRepeated, history.Scanned, history.Stable, history.GroupAt, history.Answered:
+		history.AbortRepeated, history.Scanned, history.Stable, history.GroupAt, history.Answered,
+		history.Deleting, history.Deleted, history.StartsAt, history.Probed:
 		c.features.take(e)
 	default:
 		c.takeNews(e)
@@ -134,8 +136,11 @@ func (c *checker) takeNews(e history.Entry) {
 		c.loaded, c.loadedAt = true, e.At
 	case history.Waited:
 		c.deliveries.waits = append(c.deliveries.waits, e)
+	case history.KeptWaiting:
+		c.deliveries.keptWaiting = append(c.deliveries.keptWaiting, e)
 	case history.Dropped, history.Stranded:
 		c.dropped(e)
+		c.deliveries.followSession(e)
 		c.mortals.take(c, e)
 	case history.Member, history.Orphaned, history.Polled:
 		c.mortals.take(c, e)

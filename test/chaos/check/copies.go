@@ -55,6 +55,8 @@ func (c *checker) noteLag(e history.Entry, p Promise, known highWater, bound tim
 
 // checkLags holds a node to its bounds whatever has befallen it or its links, since it can always
 // refuse. Only one that reads from an unwell store may be late without knowing.
+//
+// A lag runs from after the tool learnt of an event until before it sent the fetch. So a starved tool or node cannot lengthen one, and excuses none.
 func (c *checker) checkLags() {
 	for _, l := range c.lags {
 		during := span{l.Asked, l.At}
@@ -62,8 +64,12 @@ func (c *checker) checkLags() {
 			return f.effect == history.Unknown || f.strikes(l.Node) && f.effect == history.StoreTrouble && !f.readsWell
 		}) {
 			c.report.Promises[l.promise].Unbound++
+		} else if verdict, behind := c.report.Promises[l.promise], l.At-l.Asked; behind-l.bound <= c.conditions.storeStarvation(during) {
+			verdict.Starved++
 		} else {
-			c.within(l.promise, during, l.bound, l.Entry, "owning up to more of "+c.partition(l.Entry).String())
+			verdict.Worst = max(verdict.Worst, behind)
+			c.broken(l.promise, l.At, "%s says that nothing is at %v@%d, to a fetch that was sent %v after that event was known",
+				l.Node, c.partition(l.Entry), l.Offset, behind.Round(time.Millisecond))
 		}
 	}
 }

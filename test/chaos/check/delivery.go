@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"time"
 
 	"driftlog/test/chaos/history"
 )
@@ -18,7 +19,15 @@ type deliveries struct {
 	groupOf map[string]string // by client
 	// lives runs from each node's first sample as ready to its last of any kind.
 	lives map[string]span
-	waits []history.Entry
+	// waits are the consumers' long fetches, and keptWaiting their long requests of any kind.
+	waits, keptWaiting []history.Entry
+	// These are by group: when a member lost its session, and each time from such a loss to the next assignment.
+	lostAt  map[string]time.Duration
+	rejoins map[string][]span
+}
+
+func newDeliveries() deliveries {
+	return deliveries{groupOf: map[string]string{}, lives: map[string]span{}, lostAt: map[string]time.Duration{}, rejoins: map[string][]span{}}
 }
 
 func (d *deliveries) sampled(e history.Entry) {
@@ -30,7 +39,10 @@ func (d *deliveries) sampled(e history.Entry) {
 }
 
 func (c *checker) checkDeliveries() {
-	frozenOut := c.waitsOnFrozenNodes()
+	frozenOut, explanations := c.waitsOnFrozenNodes(), map[string][]explanation{}
+	for group := range c.drained {
+		explanations[group] = c.explanationsFor(group)
+	}
 	for _, key := range slices.SortedFunc(maps.Keys(c.groups), func(a, b groupKey) int {
 		return cmp.Or(cmp.Compare(a.group, b.group), cmp.Compare(a.partition, b.partition))
 	}) {
@@ -41,7 +53,7 @@ func (c *checker) checkDeliveries() {
 		for offset, cell := range p.cells {
 			if sent := c.event(cell.event); sent != nil && sent.ackedAt > c.loadedAt {
 				took := span{sent.ackedAt, min(c.groups[key].delivered.passed(int64(offset)), c.report.Duration)}
-				c.checkDelivery(key, offset, took, frozenOut[key])
+				c.checkDelivery(key, offset, took, frozenOut[key], explanations[key.group])
 			}
 		}
 	}
@@ -49,7 +61,7 @@ func (c *checker) checkDeliveries() {
 
 // checkDelivery starts the clock again when a fetch that was waiting on a frozen node times out. That a node is
 // slow or cut off from clients is no excuse, and nor is it that some other node would have served the event.
-func (c *checker) checkDelivery(key groupKey, offset int, took span, frozenOut []span) {
+func (c *checker) checkDelivery(key groupKey, offset int, took span, frozenOut []span, explanations []explanation) {
 	verdict := c.report.Promises[DeliveredInTime]
 	c.report.SlowestDelivery = max(c.report.SlowestDelivery, took.to-took.from)
 	if took.to-took.from <= readableBound {
@@ -66,8 +78,12 @@ func (c *checker) checkDelivery(key groupKey, offset int, took span, frozenOut [
 		verdict.Unbound++
 		return
 	}
-	c.within(DeliveredInTime, took, readableBound, history.Entry{At: took.to, Client: "group " + key.group},
-		fmt.Sprintf("getting %s/%d@%d", history.Main, key.partition, offset))
+	about := history.Entry{At: took.to, Client: "group " + key.group}
+	bug, unexplained := c.lateBy(took, explanations)
+	if bug == "" {
+		about.Text = fmt.Sprintf("No known cause explains %v of that.", unexplained.Round(time.Millisecond))
+	}
+	c.withinOr(bug, DeliveredInTime, took, readableBound, about, fmt.Sprintf("getting %s/%d@%d", history.Main, key.partition, offset))
 }
 
 // someNodeLeadsToEvents is the probes' condition, met by any node that has been running for a while.

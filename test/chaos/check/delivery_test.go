@@ -60,3 +60,74 @@ func TestOnlyAGroupThatReadsLivePutsDeliveryToTheTest(t *testing.T) {
 		t.Errorf("no group read live, and yet:\n%s", text(report))
 	}
 }
+
+// asksAFrozenNode is a cause for deliversLate.
+var asksAFrozenNode = []history.Entry{
+	{Kind: history.Fault, Asked: s(2.01), At: s(2.01), ID: 3, Node: "n4", Effect: history.Frozen},
+	{Kind: history.KeptWaiting, Asked: s(2.5), At: s(4.5), Client: "member", Node: "n4", Text: "Metadata"},
+	{Kind: history.Healed, Asked: s(7), At: s(7), ID: 3},
+}
+
+func TestALateDeliveryIsExpectedOnlyAsFarAsAKnownCauseExplainsIt(t *testing.T) {
+	fault := func(node string, effect history.Effect, from, to float64, more ...history.Entry) []history.Entry {
+		return append(more, history.Entry{Kind: history.Fault, Asked: s(from), At: s(from), ID: 3, Node: node, Effect: effect},
+			history.Entry{Kind: history.Healed, Asked: s(to), At: s(to), ID: 3})
+	}
+	wait := func(client, node string) history.Entry {
+		return history.Entry{Kind: history.KeptWaiting, Asked: s(2.5), At: s(4.5), Client: client, Node: node, Text: "Metadata"}
+	}
+	stranded := history.Entry{Kind: history.Stranded, At: s(2.5), Group: "steady"}
+	for name, c := range map[string]struct {
+		meanwhile []history.Entry
+		expected  bool
+	}{
+		"it waited for a frozen node":                  {asksAFrozenNode, true},
+		"it waited for a slow node":                    {fault("n4", history.Slow, 2.01, 7, wait("member", "n4")), true},
+		"a node had just been cut off from clients":    {fault("n4", history.ClientCut, 2.01, 4.6), true},
+		"the store had just come back":                 {fault("", history.Storeless, -9, -1), true},
+		"it had to join its group anew":                {[]history.Entry{stranded, {Kind: history.Assigned, At: s(3.5), Client: "member", Group: "steady"}}, true},
+		"a node was only killed":                       {nil, false},
+		"a node was frozen, and it did not ask that":   {fault("n4", history.Frozen, 2.01, 7), false},
+		"it waited for a sound node":                   {fault("n4", history.Frozen, 2.01, 7, wait("member", "n3")), false},
+		"another group waited for the frozen node":     {fault("n4", history.Frozen, 2.01, 7, wait("stranger", "n4")), false},
+		"the node woke at once, and kept it waiting":   {fault("n4", history.Frozen, 2.01, 2.6, wait("member", "n4")), false},
+		"a node had long been cut off from clients":    {fault("n4", history.ClientCut, -20, 7), false},
+		"the store had come back long before":          {fault("", history.Storeless, -50, -9), false},
+		"it complained, and did not have to join anew": {[]history.Entry{stranded}, false},
+	} {
+		h := soundStory()
+		h.deliversLate()
+		h.add(c.meanwhile...)
+		if report := h.judge(t); !slices.Contains(report.Broken(), DeliveredInTime) || failsFor(report, DeliveredInTime) == c.expected {
+			t.Errorf("%s, and yet:\n%s", name, text(report))
+		}
+	}
+}
+
+func TestOnlyFranzGoIsExpectedToBeLateBehindAHeartbeatThatAFaultHolds(t *testing.T) {
+	const franz = history.OwnClientPrefix + "consumer-1"
+	for name, c := range map[string]struct {
+		client, request string
+		killedAt        float64
+		expected        bool
+	}{
+		"a node has just been killed":   {franz, "Heartbeat", 2.3, true},
+		"it was killed long before":     {franz, "Heartbeat", -9, false},
+		"it is a fetch that is held":    {franz, "Fetch", 2.3, false},
+		"the client is another library": {"java-consumer", "Heartbeat", 2.3, false},
+	} {
+		h := soundStory()
+		h.deliversLate()
+		for _, e := range h {
+			if e.Client == "member" {
+				e.Client = c.client
+			}
+		}
+		h["kill"].Asked, h["kill"].At = s(c.killedAt), s(c.killedAt)
+		h.add(history.Entry{Kind: history.KeptWaiting, Asked: s(2.5), At: s(3.25), Client: c.client, Node: "n3", Text: c.request})
+		report := h.judge(t)
+		if named := report.Promises[DeliveredInTime].Breaches[behindAHeartbeat] != nil; named != c.expected || failsFor(report, DeliveredInTime) == c.expected {
+			t.Errorf("%s, and yet:\n%s", name, text(report))
+		}
+	}
+}

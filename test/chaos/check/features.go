@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"driftlog/test/chaos/history"
@@ -37,6 +38,9 @@ const (
 	AbortHidden       Case = "a reader passed over an aborted event"
 	Expired           Case = "the stable offset passed a transaction that was left to expire"
 	OffsetsAborted    Case = "a transaction with offsets was aborted"
+	ServerSideCommit  Case = "a member of a KIP-848 group committed offsets in a transaction"
+	// EndedOverTLS is required only by [Gate.AllFeatures].
+	EndedOverTLS Case = "a transaction ended over TLS"
 
 	Compacted     Case = "a reader found that a superseded event was gone"
 	TombstoneGone Case = "a reader found that a deleted key's tombstone was gone"
@@ -62,9 +66,10 @@ func (r *Report) use(features []history.Feature) {
 	}
 	transactions, compaction := slices.Contains(features, history.Transactions), slices.Contains(features, history.Compaction)
 	add(transactions || compaction, []Promise{KeepsItsPlace})
-	add(transactions, transactionPromises, EndedBeforeKIP890, EndedSinceKIP890, AbortHidden, Expired, OffsetsAborted)
+	add(transactions, transactionPromises, EndedBeforeKIP890, EndedSinceKIP890, AbortHidden, Expired, OffsetsAborted, ServerSideCommit)
 	add(compaction, compactionPromises, Compacted, TombstoneGone)
 	add(transactions && compaction, nil, AbortCleaned)
+	add(slices.Contains(features, history.Deletion), deletionPromises, DeletedWhileOpen, OwnerRefused, StartOutlived)
 }
 
 // features is what a history says of transactions and compacted topics.
@@ -77,6 +82,9 @@ type features struct {
 	// logs have the events whose offsets are known, in order.
 	logs                     map[partitionKey][]*write
 	scans, stable, positions []history.Entry
+	starts                   map[partitionKey]*logStart
+	// serverSide has the clients whose ConsumerGroupHeartbeat has succeeded. franz-go falls back to the classic protocol without a word.
+	serverSide map[string]bool
 }
 
 // A write is an event of the features.
@@ -117,6 +125,7 @@ func (w *write) decidedFrom() time.Duration {
 func newFeatures(c *checker) *features {
 	return &features{
 		checker: c, writes: map[history.EventID]*write{}, transactions: map[int64]*transaction{}, logs: map[partitionKey][]*write{},
+		starts: map[partitionKey]*logStart{}, serverSide: map[string]bool{},
 	}
 }
 
@@ -147,6 +156,7 @@ func (f *features) take(e history.Entry) {
 		t.committing = e
 	case history.Ended:
 		t.end = e
+		f.met(ServerSideCommit, e.Outcome == history.WasCommitted && len(t.offers) > 0 && f.serverSide[t.Client])
 	case history.AbortRepeated:
 		f.report.RepeatedAborts = append(f.report.RepeatedAborts, fmt.Sprintf("%s at %.1fs (%d)", e.Client, e.At.Seconds(), e.Value))
 	case history.Scanned:
@@ -159,6 +169,16 @@ func (f *features) take(e history.Entry) {
 		ended := e.Text == "EndTxn" && e.Code == 0
 		f.met(EndedBeforeKIP890, ended && e.Value < firstVersionOfKIP890)
 		f.met(EndedSinceKIP890, ended && e.Value >= firstVersionOfKIP890)
+		f.met(EndedOverTLS, ended && e.TLS)
+		if e.Text == "ConsumerGroupHeartbeat" && e.Code == 0 {
+			f.serverSide[strings.TrimPrefix(e.Client, history.OwnClientPrefix)] = true
+		}
+	case history.Deleting:
+		f.startOf(placeOf(e)).asked.raise(e.At, e.Offset)
+	case history.Deleted, history.StartsAt:
+		f.toldStart(e)
+	case history.Probed:
+		f.probed(e)
 	}
 }
 
@@ -212,5 +232,6 @@ func (f *features) check() {
 		f.checkStable()
 		f.checkPositions()
 		f.checkBank()
+		f.noteDeletionsWhileOpen()
 	}
 }

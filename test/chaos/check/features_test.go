@@ -88,6 +88,7 @@ func featureStory() story {
 	put("balance", 2, history.Entry{ID: 6, Event: balance, Topic: history.Balances, Key: "alice", Value: -2})
 	put("receipt", 2, history.Entry{ID: 6, Event: receipt, Topic: history.Receipts, Group: history.Tellers, Source: debit})
 	add("offer", history.Entry{Kind: history.Offered, ID: 6, Group: history.Tellers, Offset: 2})
+	add("heartbeat", history.Entry{Kind: history.Answered, Client: history.OwnClientPrefix + "teller", Text: "ConsumerGroupHeartbeat"})
 	end("telling", 6, history.WasCommitted, true)
 	add("old protocol", history.Entry{Kind: history.Answered, Text: "EndTxn", Value: 4})
 	add("new protocol", history.Entry{Kind: history.Answered, Text: "EndTxn", Value: 5})

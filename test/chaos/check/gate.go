@@ -7,15 +7,18 @@ import (
 	"maps"
 	"slices"
 
+	"driftlog/test/chaos/history"
 	"driftlog/test/known"
 )
 
 // ofTime lists the promises that a busy machine can break. Resumes is not among them, since it is
-// also what says that every client finished.
+// also what says that every client finished. Nor are those of copies.go: a node that is behind can always refuse.
 var ofTime = []Promise{
-	DeadMembersGo, ReadableInTime, DeliveredInTime, CopiesKeepUp, CopiesAreClose, ListedIsServed,
-	Refuses, Unready, Rerouted, GivesWay, StuckUnready, ExpiresInTime, StopsCleanly,
+	DeadMembersGo, ReadableInTime, DeliveredInTime, Refuses, Unready, Rerouted, GivesWay, StuckUnready, ExpiresInTime, StopsCleanly,
 }
+
+// rare lists the promises that only a coincidence of timing puts to the test.
+var rare = []Promise{MappedOrder, ReusedSequences}
 
 // A Gate says which promises decide whether a run fails. All are judged and reported, whatever it says.
 type Gate struct {
@@ -23,6 +26,9 @@ type Gate struct {
 	SafetyOnly bool
 	// Strict has the expected failures fail the run too.
 	Strict bool
+	// AllFeatures is for a short run that is about the features. It must put each of them to the test, over TLS,
+	// whatever it was started with. It need not come upon the rare promises or the crews' cases, which longer runs must.
+	AllFeatures bool
 }
 
 func (g Gate) ignores(p Promise) bool { return g.SafetyOnly && slices.Contains(ofTime, p) }
@@ -52,6 +58,17 @@ func (r *Report) breach(p Promise) string {
 	return "BROKEN"
 }
 
+// shortfall is what the run should have put to the test or come upon, and did not.
+func (r *Report) shortfall() (untested []Promise, unmet []Case) {
+	if !r.Gate.AllFeatures {
+		return r.Untested(), r.Unmet
+	}
+	all := &Report{Promises: map[Promise]*Verdict{}}
+	all.use(history.AllFeatures)
+	untested = slices.DeleteFunc(r.Untested(), func(p Promise) bool { return slices.Contains(rare, p) })
+	return untested, slices.DeleteFunc(append(all.cases, EndedOverTLS), func(what Case) bool { return r.Met[what] > 0 })
+}
+
 // Err is nil only if every promise that the Gate asks for was put to the test and kept, and every case came up.
 // Otherwise it is a summary, with a line for each thing that fails the run.
 func (r *Report) Err() (err error) {
@@ -60,14 +77,15 @@ func (r *Report) Err() (err error) {
 			err = errors.Join(err, fmt.Errorf("%q was broken %d times, first %s", p, count, known.Beside(example, resembles(p, example))))
 		}
 	}
-	if untested := slices.DeleteFunc(r.Untested(), r.Gate.ignores); len(untested) > 0 {
+	untested, unmet := r.shortfall()
+	if untested = slices.DeleteFunc(untested, r.Gate.ignores); len(untested) > 0 {
 		err = errors.Join(err, fmt.Errorf("promises were not put to the test: %q", untested))
 	}
 	if r.crashed {
 		err = errors.Join(err, errors.New("a node exited with an error on SIGTERM, which no busy machine explains"))
 	}
-	if len(r.Unmet) > 0 {
-		err = errors.Join(err, fmt.Errorf("it never happened that: %q", r.Unmet))
+	if len(unmet) > 0 {
+		err = errors.Join(err, fmt.Errorf("it never happened that: %q", unmet))
 	}
 	return err
 }

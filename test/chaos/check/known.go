@@ -12,7 +12,8 @@ import (
 // counted and reported as any other. It fails only a strict run, for as long as test/known lists its bug.
 
 const (
-	lateDelivery      = "late-delivery"
+	lateDelivery      = "late-delivery"      // see late_delivery.go
+	behindAHeartbeat  = "behind-a-heartbeat" // likewise
 	namedWhileCut     = "named-while-cut"
 	namedWhileSlow    = "named-while-slow"
 	silentSeed        = "silent-seed"
@@ -26,18 +27,11 @@ const (
 // expectedOf has the promise that each of those bugs breaks. In a group where a member is made to die, a
 // session that is lost as in lookups.go breaks LiveMembersStay instead.
 var expectedOf = map[string]Promise{
-	lateDelivery: DeliveredInTime, silentSeed: NoRebalance, refusedThenSilent: NoRebalance,
+	lateDelivery: DeliveredInTime, behindAHeartbeat: DeliveredInTime,
+	silentSeed: NoRebalance, refusedThenSilent: NoRebalance,
 	refusedAtAnAlias: NoRebalance, refusedTwice: NoRebalance, killedWhileAsked: NoRebalance,
 	longJoin:      LiveMembersStay,
 	namedWhileCut: ReadableInTime, namedWhileSlow: ReadableInTime,
-}
-
-// lateBy names the bug whose symptom a miss of time is, if any.
-func lateBy(p Promise) (bug string) {
-	if p == DeliveredInTime {
-		return lateDelivery
-	}
-	return ""
 }
 
 // misledBy names the bug by which Metadata sent a probe's readers to a node that could not serve them, if it did.

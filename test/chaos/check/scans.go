@@ -11,7 +11,7 @@ import (
 )
 
 func (f *features) isCompacted(topic string) bool {
-	return f.report.Promises[LastValueKept] != nil && topic != history.Postings && topic != history.Receipts
+	return f.report.Promises[LastValueKept] != nil && topic != history.Postings && topic != history.Receipts && topic != history.Trimmed
 }
 
 // checkPlaces looks at each log as a whole, and links each event to the next with its key.

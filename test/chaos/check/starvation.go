@@ -13,11 +13,19 @@ const maxExcuse = 250 * time.Millisecond
 
 // starvation is how much of a span the machine explains: the longest that it held back the tool,
 // the store or one of the nodes involved.
-func (c *conditions) starvation(during span, nodes ...string) (longest time.Duration) {
+func (c *conditions) starvation(during span, nodes ...string) time.Duration {
+	return c.starvationOf(during, append([]string{history.TheTool}, nodes...))
+}
+
+// storeStarvation counts the store alone.
+func (c *conditions) storeStarvation(during span) time.Duration { return c.starvationOf(during, nil) }
+
+// starvationOf counts the store and some other processes.
+func (c *conditions) starvationOf(during span, others []string) (longest time.Duration) {
 	byVictim := map[string]time.Duration{}
 	for _, e := range c.starved {
 		held := span{e.Asked, e.At}
-		if held.overlaps(during) && c.involves(e.Text, held, nodes) {
+		if held.overlaps(during) && c.involves(e.Text, held, others) {
 			byVictim[e.Text] += min(time.Duration(e.Value), min(held.to, during.to)-max(held.from, during.from))
 			longest = max(longest, byVictim[e.Text])
 		}
@@ -25,11 +33,11 @@ func (c *conditions) starvation(during span, nodes ...string) (longest time.Dura
 	return min(longest, maxExcuse)
 }
 
-func (c *conditions) involves(victim string, held span, nodes []string) bool {
+func (c *conditions) involves(victim string, held span, others []string) bool {
 	if victim == history.TheStore {
 		return !c.any(held, (*fault).spoilsWholeStore)
 	}
-	return victim == history.TheTool || slices.Contains(nodes, victim)
+	return slices.Contains(others, victim)
 }
 
 // spoilsWholeStore says that a slow put is this fault's doing, and not the machine's.

@@ -116,6 +116,11 @@ func (c *checker) checkStop(e history.Entry) {
 
 // within judges a time. What is late by less than the machine explains is not held against the cluster.
 func (c *checker) within(p Promise, took span, bound time.Duration, e history.Entry, what string) {
+	c.withinOr("", p, took, bound, e, what)
+}
+
+// withinOr is within, and puts a miss down to a known bug if one is named.
+func (c *checker) withinOr(bug string, p Promise, took span, bound time.Duration, e history.Entry, what string) {
 	late := took.to - took.from - bound
 	if late <= 0 {
 		c.kept(p)
@@ -123,7 +128,7 @@ func (c *checker) within(p Promise, took span, bound time.Duration, e history.En
 		c.report.Promises[p].Starved++
 	} else {
 		c.report.Promises[p].Worst = max(c.report.Promises[p].Worst, late+bound)
-		c.brokenBy(lateBy(p), p, e.At, "%s%s: %s took %v, of which the machine explains %v. %s",
+		c.brokenBy(bug, p, e.At, "%s%s: %s took %v, of which the machine explains %v. %s",
 			e.Client, e.Node, what, (late + bound).Round(time.Millisecond), starved.Round(time.Millisecond), e.Text)
 	}
 }

@@ -39,12 +39,12 @@ func (t *transaction) committed() bool {
 	return !t.aborted() && (t.end.Outcome == history.WasCommitted || t.wasRead)
 }
 
-// audited is whether the audit has read a partition.
-func (f *features) audited() map[partitionKey]bool {
-	places := map[partitionKey]bool{}
+// audited has the offset from which the audit read each partition.
+func (f *features) audited() map[partitionKey]int64 {
+	places := map[partitionKey]int64{}
 	for _, e := range f.scans {
 		if e.Final && !e.Uncommitted {
-			places[placeOf(e)] = true
+			places[placeOf(e)] = e.Offset
 		}
 	}
 	return places
@@ -56,7 +56,7 @@ func (f *features) checkTransactions() {
 	for _, t := range f.begun {
 		f.report.Transactions[t.end.Outcome]++
 		f.met(OffsetsAborted, len(t.offers) > 0 && t.aborted())
-		// Compaction may have removed an event, so a transaction's others tell its fate. Every one has some.
+		// Compaction or DeleteRecords may have removed an event, so a transaction's others tell its fate. Every one has some.
 		var present, absent *write
 		for _, w := range t.writes {
 			if w.readAt > 0 {
@@ -65,7 +65,7 @@ func (f *features) checkTransactions() {
 					return fmt.Sprintf("a reader of committed events got %v; its commit was asked for at %.3fs", w, t.committing.At.Seconds())
 				})
 			}
-			if audited[w.place] && !f.isCompacted(w.Topic) && !w.final {
+			if start, read := audited[w.place]; read && max(w.offset, 0) >= start && !f.isCompacted(w.Topic) && !w.final {
 				absent = w
 			}
 		}
@@ -152,7 +152,7 @@ func (f *features) checkStable() {
 		for _, w := range from(f.logs[place], before.Offset) {
 			if w.offset >= e.Offset {
 				break
-			} else if w.transaction != nil && w.committed() {
+			} else if w.transaction != nil && w.committed() && !f.mayBeDeleted(w, e.At) { // as in Kafka, it is never below the start
 				f.expect(StableIsTrue, w.decidedFrom() < e.At, e.At, "the stable offset is %d, and the commit has not been asked for of %v", e.Offset, w)
 			}
 		}

@@ -160,6 +160,7 @@ func addGateFlags(cmd *cobra.Command) *check.Gate {
 	gate := &check.Gate{}
 	cmd.Flags().BoolVar(&gate.SafetyOnly, "safety-only", false, "report every promise, but fail only on those of safety, or if clients do not finish")
 	cmd.Flags().BoolVar(&gate.Strict, "strict", false, "fail on the expected failures too, which test/known/bugs lists")
+	cmd.Flags().BoolVar(&gate.AllFeatures, "require-all-features", false, "fail unless every feature and TLS were put to the test, but not for the rare cases that need a long run")
 	cmd.MarkFlagsMutuallyExclusive("safety-only", "strict")
 	return gate
 }
@@ -167,12 +168,13 @@ func addGateFlags(cmd *cobra.Command) *check.Gate {
 func addTimedLoadFlags(cmd *cobra.Command) *chaos.Load {
 	load := addLoadFlags(cmd, 1500)
 	cmd.Flags().DurationVar(&load.Duration, "duration", 10*time.Minute, "how long the faults go on, not counting the opening that puts every promise to the test, or the crews' episodes")
-	cmd.Flags().Func("features", "use transactions, compaction or both too, apart by a comma", func(names string) error {
+	cmd.Flags().Func("features", "use some of transactions, compaction and deletion too, apart by commas; deletion needs the other two", func(names string) error {
 		for name := range strings.SplitSeq(names, ",") {
 			load.Features = append(load.Features, history.Feature(name))
 		}
 		return nil
 	})
+	cmd.Flags().BoolVar(&load.Uncapped, "uncapped", false, "cap no franz-go client below KIP-890, and so leave the older transaction protocol to librdkafka")
 	return load
 }
 

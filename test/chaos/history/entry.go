@@ -239,6 +239,10 @@ type Entry struct {
 	Recovered bool `json:"recovered,omitempty"`
 	// Uncommitted says that a reader did not ask for committed events alone.
 	Uncommitted bool `json:"uncommitted,omitempty"`
+	// JustDeleted says that Node, as the owner, had acknowledged the deletion of Offset just before, on the same connection.
+	JustDeleted bool `json:"just_deleted,omitempty"`
+	// TLS says that an answer came over it.
+	TLS bool `json:"tls,omitempty"`
 	// Final marks what the audit found.
 	Final bool `json:"final,omitempty"`
 }

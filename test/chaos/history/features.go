@@ -5,7 +5,14 @@ import "time"
 // A Feature is something that a run uses only if it is asked to. Its clients, topics and entries are apart from all others.
 type Feature string
 
-const Transactions, Compaction Feature = "transactions", "compaction"
+// Deletion is DeleteRecords. It needs the other two, whose clients write what it deletes.
+const Transactions, Compaction, Deletion Feature = "transactions", "compaction", "deletion"
+
+// AllFeatures are those that a run can ask for.
+var AllFeatures = []Feature{Transactions, Compaction, Deletion}
+
+// TrimmedTopics are those whose events DeleteRecords removes.
+var TrimmedTopics = []string{Trimmed, TrimmedTable}
 
 // The topics of the features.
 const (
@@ -17,6 +24,8 @@ const (
 	Receipts = "receipts"
 	// Table is compacted, and has no transactions. Mixed is compacted, and has events in transactions and outside them.
 	Table, Mixed = "table", "mixed"
+	// These have events in transactions and outside them. TrimmedTable is compacted too.
+	Trimmed, TrimmedTable = "trimmed", "trimmed-table"
 
 	// TombstoneRetention is the delete.retention.ms of the compacted topics.
 	TombstoneRetention = 20 * time.Second
@@ -41,7 +50,12 @@ const (
 	Scanned  Kind = "scanned"  // a reader went from Offset to the position in Value, and got Events at Offsets
 	Stable   Kind = "stable"   // ListOffsets gave the end in Value, and then the stable offset in Offset
 	GroupAt  Kind = "group-at" // OffsetFetch gave Offset; with Uncommitted, it was not asked to wait for transactions
-	Answered Kind = "answered" // the request named in Text, at version Value, got Code; of successes, only those of EndTxn and InitProducerId
+	Answered Kind = "answered" // the request named in Text, at version Value, got Code; of successes, only those of EndTxn, InitProducerId and ConsumerGroupHeartbeat
+
+	Deleting Kind = "deleting"  // Node is about to be sent a DeleteRecords up to Offset
+	Deleted  Kind = "deleted"   // Node acknowledged a DeleteRecords up to Value, and gave Offset as the start
+	StartsAt Kind = "starts-at" // ListOffsets gave Offset as the start
+	Probed   Kind = "probed"    // a fetch got the event at Offset, or else Code says that Offset is out of range
 )
 
 // An Outcome is what an application knows of its transaction.

@@ -1,0 +1,21 @@
+# franz-go reads late while its heartbeats are held
+
+**This bug is open, as `behind-a-heartbeat`, and no fix was tried.** It was hidden for as long as `late-delivery` excused every delay: see [closing three gaps](../gaps-in-the-checks.md).
+
+**How it showed.** In one run of seed 3001, on eight cores, three stretches of late events had none of that bug's causes. Each was a single franz-go group's, and the other four groups were on time.
+
+| at | what had happened | late events | worst | the member's requests at a sound node |
+|--:|---|--:|--:|---|
+| 40 s | An owner was killed just as partitions moved. The takeover came 2 s later. | 36 | 2.3 s | Commits and heartbeats timed out twice in a row. |
+| 346 s | An owner was killed. Its last lane was taken after 4.6 s. | 359 | 4.0 s | They timed out five times. An OffsetForLeaderEpoch ended with them, at 348.46 s. |
+| 653 s | The store took no large puts. | 7 | 3.5 s | They timed out five times. An OffsetForLeaderEpoch ended with them, at 653.10 s. |
+
+**The likely cause.** Each member had just had a fetch refused. franz-go then reads that partition no further until OffsetForLeaderEpoch is answered, and it asks on the connection that has its heartbeats and commits.
+A node answers a connection's requests in order, and holds a group's request while that group's lane cannot write. So the question waits behind the heartbeat, and is lost when the heartbeat's timeout closes the connection.
+The history has only waits of 600 ms or more, so it shows that twice, and not in the first stretch. No test isolates it yet.
+
+| option | |
+|---|---|
+| Refuse a held heartbeat or commit once a later request is waiting behind it. | Not tried. It needs care, since a refusal sends franz-go looking for its coordinator, which is how it loses sessions in `refused-twice`. |
+| Count it as a cause of `late-delivery`. | Its fix would then narrow no check. |
+| **List it by itself.** | Chosen. It is expected only of franz-go groups, and only for the time that a fault held such a request, and as long again. |
