@@ -13,6 +13,8 @@ import (
 	"testing/synctest"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"driftlog/internal/cluster/mesh"
 	"driftlog/internal/cluster/routing"
 	"driftlog/internal/format"
@@ -32,10 +34,11 @@ type gateway struct {
 	failing *atomic.Bool
 	// lockless, if it is set, says when the gateway takes no lock.
 	lockless *atomic.Bool
+	limit    *rate.Limiter // may be nil
 }
 
 func (g gateway) PutIfAbsent(ctx context.Context, key string, body [][]byte) error {
-	if err := store.AwaitRelease(ctx); err != nil || !sleep(ctx, g.far) || g.failing.Load() {
+	if err := store.AwaitRelease(ctx); err != nil || !sleep(ctx, g.far) || g.failing.Load() || g.limit != nil && !g.limit.Allow() {
 		return store.ErrThrottled
 	}
 	lock, _ := g.locks.LoadOrStore(key, make(chan struct{}, 1))
@@ -291,4 +294,17 @@ func TestAJoiningNodeBacksOffFromAStoreThatThrottlesIt(t *testing.T) {
 			t.Errorf("it began %d races in a minute", c.calls.Load())
 		}
 	})
+}
+
+// The two sweeps begin at opposite ends, so the few puts that such a store takes from each are to different keys.
+func TestAStoreThatTakesOnlySmallBurstsGetsTheRightVerdict(t *testing.T) {
+	for other := range 2 {
+		inCluster(t, func(t *testing.T, c *testCluster) {
+			throttled := gateway{limit: rate.NewLimiter(40, 5)}
+			c.start(0, &testNode{gateway: throttled})
+			c.want(time.Second, 1, 0)
+			c.start(other, &testNode{gateway: throttled})
+			c.want(time.Minute, 2-other, 2*other)
+		})
+	}
 }

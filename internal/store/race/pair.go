@@ -16,6 +16,8 @@ import (
 
 const (
 	pairKeys = 12
+	// A race that lacks refusals goes on with one key at a time, until it has had maxRounds in a row without one.
+	maxSingleRounds = minRefusals * maxRounds
 	// minSkew is what the two nodes' schedulers may put between them.
 	minSkew = 2 * time.Millisecond
 )
@@ -51,7 +53,7 @@ type side struct {
 	line     Line
 	keys     []string
 	refusals int
-	// failing says that the store left a quarter of this node's own puts undecided, in the last round.
+	// failing says that the store left a quarter of this node's own puts undecided, in some round.
 	failing bool
 }
 
@@ -61,23 +63,40 @@ type side struct {
 func Challenge(ctx context.Context, bucket store.Bucket, line Line) (keys []string, err error) {
 	s := side{bucket: bucket, line: line}
 	began := time.Now()
-	met, took, err := s.lead(ctx, func(skew time.Duration) time.Duration { return skew })
+	met, took, err := s.lead(ctx, pairKeys, func(skew time.Duration) time.Duration { return skew })
 	if err == nil && !met {
 		// One node has won every key. It may be nearer to the store, and a sweep as long as a put makes up for that.
 		// If it wins them all again, the store goes by whose headers came first.
-		_, took, err = s.lead(ctx, func(skew time.Duration) time.Duration { return skew + took })
+		_, took, err = s.lead(ctx, pairKeys, func(skew time.Duration) time.Duration { return skew + took })
 	}
 	// A quick store may finish a put between two steps, so it gets more rounds, each with shorter steps than the last.
 	for more := range min(maxRounds, int(roundsTime/max(3*took, 1))) {
-		if err != nil || time.Since(began) > 2*roundsTime {
+		if err != nil || s.refusals < minRefusals || time.Since(began) > 2*roundsTime {
 			break
 		}
-		_, _, err = s.lead(ctx, func(skew time.Duration) time.Duration { return skew >> (2 * (more + 1)) })
+		_, _, err = s.lead(ctx, pairKeys, func(skew time.Duration) time.Duration { return skew >> (2 * (more + 1)) })
+	}
+	if err == nil {
+		err = s.leadSingly(ctx)
 	}
 	if err == nil {
 		err = s.end(ctx)
 	}
 	return s.keys, err
+}
+
+// leadSingly is for a store that throttles. That takes only the first few puts of each sweep, and those are to different keys.
+func (s *side) leadSingly(ctx context.Context) (err error) {
+	for began, futile := time.Now(), 0; err == nil && s.refusals < minRefusals && futile < maxRounds && time.Since(began) < 2*maxHold; {
+		before := s.refusals
+		_, _, err = s.lead(ctx, 1, func(time.Duration) time.Duration { return 0 })
+		if futile++; s.refusals > before {
+			futile = 0
+		} else {
+			sleep(ctx, minHold)
+		}
+	}
+	return err
 }
 
 func (s *side) end(ctx context.Context) error {
@@ -88,7 +107,7 @@ func (s *side) end(ctx context.Context) error {
 // Accept is the other end of [Challenge], and returns the same.
 func Accept(ctx context.Context, bucket store.Bucket, line Line) (keys []string, err error) {
 	s := side{bucket: bucket, line: line}
-	for range maxRounds + 2 {
+	for range 2 + maxRounds + maxSingleRounds + 1 { // all of the rounds, and the end
 		var m message
 		if err := line.Receive(ctx, &m); err != nil {
 			return s.keys, err
@@ -123,10 +142,10 @@ func (s *side) blame(err error) error {
 }
 
 // lead runs a round. sweepFor gives its length, from the most by which the other node may start late.
-func (s *side) lead(ctx context.Context, sweepFor func(skew time.Duration) time.Duration) (met bool, took time.Duration, err error) {
+func (s *side) lead(ctx context.Context, keyCount int, sweepFor func(skew time.Duration) time.Duration) (met bool, took time.Duration, err error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	keys := newKeys(pairKeys)
+	keys := newKeys(keyCount)
 	puts, asked := hold(ctx, s.bucket, keys), time.Now()
 	if _, err := s.exchange(ctx, message{Keys: keys}, 0); err != nil {
 		return false, 0, err
@@ -181,7 +200,7 @@ func (s *side) compare(ctx context.Context, began time.Time, keys []string, puts
 	released := time.Now()
 	ours := outcomes(ctx, began, puts)
 	decided := slices.DeleteFunc(slices.Clone(ours), func(o outcome) bool { return o == unknown })
-	s.failing = 4*len(decided) <= 3*len(ours)
+	s.failing = s.failing || 4*len(decided) <= 3*len(ours)
 	took = time.Since(released)
 	theirs, err := s.exchange(ctx, message{Outcomes: ours, Took: took}, took)
 	if err != nil {
