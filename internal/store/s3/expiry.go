@@ -2,6 +2,7 @@ package s3
 
 import (
 	"log/slog"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -36,7 +37,7 @@ func (w *expiryWatch) note(key string, header *string) {
 		return
 	}
 	w.mu.Lock()
-	harmful := !strings.HasPrefix(key, format.ProbePrefix)
+	harmful := slices.ContainsFunc(format.LastingPrefixes[:], func(lasting string) bool { return strings.HasPrefix(key, lasting) })
 	if harmful {
 		w.puts.Inc()
 	}
