@@ -4,7 +4,7 @@ The simulator runs all that decides, and leaves out some 22,000 lines: the Kafka
 Only tests of processes ran them together, and those wait in real time and need cores to themselves.
 
 [test/virtual](../test/virtual) runs `node.Run` and real franz-go under `testing/synctest`, where the clock moves only when every goroutine waits. It works.
-A run with three nodes, two faults and an audit takes about 1.2 core-seconds. The whole suite takes about a core-minute, and 490 core-seconds under the race detector.
+A run with three nodes, two faults and an audit takes about 1.2 core-seconds. The whole suite takes one or two core-minutes, and eight to twelve under the race detector.
 
 ## Decisions
 
@@ -30,6 +30,7 @@ A fault that kills two nodes at once was added, to make the second more likely. 
 Nine more runs were cut short by the time limit of that trial itself.
 
 Four mutants in `node`, `api` and `laneio` show that the tests can fail: see the rows "shells" in [testing.md](../docs/testing.md#can-the-tests-fail).
+The one that acknowledges commits early also failed 8 of the 32 runs with one kind of fault. That is a matter of chance, so each mutant names a story that is aimed at it.
 
 ## What it cannot do
 

@@ -24,7 +24,7 @@ var virtualMutants = []mutant{
 		name: "shells: call a shard's records committed at once", file: "log/laneio/lane.go",
 		text:      "o.Write(records, done)",
 		with:      "o.Write(records, func(error) {}); go done(nil)",
-		likeliest: virtualTests, caughtBy: "TestPromisesAreKeptThroughEachFault",
+		likeliest: virtualTests, caughtBy: "TestACommitIsAcknowledgedOnlyOnceTheStoreTakesPuts",
 	},
 }
 

@@ -7,9 +7,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/twmb/franz-go/pkg/kadm"
 	"github.com/twmb/franz-go/pkg/kgo"
 	"github.com/twmb/franz-go/pkg/kmsg"
 
+	"driftlog/internal/store"
 	"driftlog/test/virtual"
 )
 
@@ -66,6 +68,20 @@ func TestAnAppendIsAcknowledgedOnlyOnceTheStoreIsBack(t *testing.T) {
 		}
 		if got := len(c.ReadAll(orders)[0].Records); got != 2 {
 			t.Errorf("the topic has %d events, and 2 were sent", got)
+		}
+	})
+}
+
+func TestACommitIsAcknowledgedOnlyOnceTheStoreTakesPuts(t *testing.T) {
+	virtual.Run(t, func(t *testing.T, c *virtual.Cluster) {
+		const outage = 3 * time.Second
+		c.Start(1)
+		c.CreateTopic(orders, 1)
+		time.AfterFunc(outage, c.Store.Fault(func(r virtual.Request, fate *virtual.Fate) { fate.Lost = r.Op == store.Claim }))
+		began := time.Now()
+		err := c.Client().Admin().CommitAllOffsets(t.Context(), "billing", kadm.Offsets{orders: {0: {Topic: orders, At: 1, LeaderEpoch: -1}}})
+		if took := time.Since(began); err != nil || took < outage {
+			t.Errorf("it was answered %v into an outage of %v: %v", took, outage, err)
 		}
 	})
 }
