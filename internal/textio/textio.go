@@ -12,9 +12,9 @@ import (
 	"golang.org/x/text/transform"
 )
 
-// NewReader decodes what it reads from r.
+// NewReader decodes what it reads from r. Malformed UTF-16 is an error.
 func NewReader(r io.Reader) io.Reader {
-	return transform.NewReader(r, &interactive{Transformer: unicode.BOMOverride(transform.Nop)})
+	return transform.NewReader(r, &interactive{Transformer: &strict{Transformer: unicode.BOMOverride(transform.Nop)}})
 }
 
 // An interactive decoder passes on a first line of one or two bytes at once.

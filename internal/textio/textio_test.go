@@ -37,3 +37,21 @@ func TestAShortFirstLineIsNotHeldBack(t *testing.T) {
 		}
 	})
 }
+
+func TestMalformedUTF16IsAnErrorAfterTheTextBeforeIt(t *testing.T) {
+	for input, want := range map[string]string{
+		"\xff\xfea\x00b":                        "a",
+		"\xff\xfea\x00\x00\xd8":                 "a",
+		"\xff\xfe\xfd\xff\x00\xd8b\x00":         "\ufffd",
+		"\xfe\xff\xd8\x3d\xde\x00\xdc\x00\x00b": "😀",
+	} {
+		for _, r := range []io.Reader{strings.NewReader(input), iotest.OneByteReader(strings.NewReader(input))} {
+			if got, err := io.ReadAll(NewReader(r)); string(got) != want || err == nil {
+				t.Errorf("%q gives %q, %v", input, got, err)
+			}
+		}
+	}
+	if got, err := io.ReadAll(NewReader(strings.NewReader("\xff\xfe\x00\x00a\x00\x00\x00"))); err == nil {
+		t.Errorf("UTF-32 gives %q", got)
+	}
+}
