@@ -74,6 +74,8 @@ func Open(ctx context.Context, name, prefix string, opts Options) (store.Bucket,
 		cfg.Credentials = b.renewer
 	case namesASource(cfg):
 		return nil, store.Misconfigured("cannot get credentials (%v): check the AWS_ variables and ~/.aws/config", err)
+	case markedAWSFile() != "":
+		return nil, store.Misconfigured("no credentials, and %s begins with a byte order mark, which hides a profile from the AWS SDK: save it as UTF-8 without one", markedAWSFile())
 	case endpoint == "":
 		return nil, store.Misconfigured("no credentials (%v): set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY", err)
 	default:
