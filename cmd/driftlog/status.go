@@ -178,7 +178,7 @@ func ownerOf(p kadm.PartitionDetail) int32 {
 	return p.ISR[0]
 }
 
-// addVersions does not wait long for a node that has failed. One of release 0.1 names no version.
+// addVersions does not wait long for a node that has failed.
 func (s *status) addVersions(ctx context.Context, admin *kadm.Client) {
 	ctx, cancel := context.WithTimeout(ctx, versionsPatience)
 	defer cancel()
@@ -188,7 +188,6 @@ func (s *status) addVersions(ctx context.Context, admin *kadm.Client) {
 		if !asked || answer.Err != nil {
 			continue
 		}
-		s.Nodes[i].Newest, s.WriteVersion = format.Oldest, max(s.WriteVersion, format.Oldest)
 		for _, f := range answer.Raw().SupportedFeatures {
 			if f.Name == format.KafkaFeature {
 				s.Nodes[i].Newest = format.Version(f.MaxVersion)
