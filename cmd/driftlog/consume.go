@@ -99,6 +99,8 @@ type consumer struct {
 	// so nothing is printed from a partition until it has begun: at the position, or at a commit.
 	starts map[topicPartition]int64
 	begun  map[topicPartition]bool
+
+	progress map[topicPartition]*progress
 }
 
 func (f *consumeFlags) run(ctx context.Context, topics []string, out io.Writer) (err error) {
@@ -111,6 +113,7 @@ func (f *consumeFlags) run(ctx context.Context, topics []string, out io.Writer) 
 	c := &consumer{
 		consumeFlags: f, topics: topics, out: bufio.NewWriter(out), encode: eventJSON,
 		starts: map[topicPartition]int64{}, ends: map[topicPartition]int64{}, begun: map[topicPartition]bool{},
+		progress: map[topicPartition]*progress{},
 	}
 	if !f.JSON {
 		formatter, err := kgo.NewRecordFormatter(f.format)
@@ -185,6 +188,7 @@ func (c *consumer) startUncommitted(_ context.Context, offsets map[string]map[in
 			if start, known := c.starts[at]; known && !c.begun[at] {
 				partitions[partition] = kgo.NewOffset().At(start)
 			}
+			c.advanceTo(at, commit.EpochOffset().Offset).elsewhere = false
 		}
 	}
 	return offsets, nil
@@ -241,6 +245,10 @@ func (c *consumer) plan(ctx context.Context) error {
 		if c.starts[p.in()] = p.Offset; max(next, p.start) < p.end {
 			c.ends[p.in()] = p.end
 		}
+		if !committed {
+			next = max(next, c.from.offset) // which may be past the end
+		}
+		c.advanceTo(p.in(), max(next, p.start)).elsewhere = c.group != ""
 	}
 	if err := c.from.checkReached(uncommitted); err != nil && uncommitted != nil {
 		c.Warn("%v; no earlier event is printed", err)
@@ -254,8 +262,12 @@ func (c *consumer) plan(ctx context.Context) error {
 // dropEnds stops waiting for the events that will never come, because they have expired or gone to another member of the group.
 func (c *consumer) dropEnds(ctx context.Context) error {
 	places, commits, err := c.survey(ctx, new(position))
+	c.mu.Lock()
+	defer c.mu.Unlock()
 	for _, p := range places {
-		if max(p.start, commits[p.in()]) >= c.ends[p.in()] {
+		if end, waiting := c.ends[p.in()]; waiting && max(p.start, commits[p.in()]) >= end {
+			c.advanceTo(p.in(), commits[p.in()])
+			c.skipTo(p.in(), end)
 			delete(c.ends, p.in())
 		}
 	}
@@ -270,6 +282,10 @@ func (c *consumer) poll(ctx context.Context, client *kgo.Client) error {
 	quiet, cancel := context.WithTimeout(ctx, quietPoll)
 	defer cancel()
 	fetches := client.PollFetches(quiet)
+	wasQuiet := errors.Is(quiet.Err(), context.DeadlineExceeded) // asked now, since a slow output is not a quiet topic
+	if c.noteFetches(fetches); wasQuiet {
+		c.noteQuiet()
+	}
 	var printed []*kgo.Record
 	for r := range fetches.RecordsAll() {
 		at := topicPartition{r.Topic, r.Partition}
@@ -299,7 +315,7 @@ func (c *consumer) poll(ctx context.Context, client *kgo.Client) error {
 			return err
 		}
 	}
-	if c.exitAtEnd && quiet.Err() != nil && !c.finished() {
+	if c.exitAtEnd && wasQuiet && !c.finished() {
 		return c.dropEnds(ctx)
 	}
 	return ctx.Err()
@@ -312,7 +328,7 @@ func (c *consumer) commit(ctx context.Context, client *kgo.Client) error {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), clientPatience)
 	defer cancel()
 	if err := client.CommitMarkedOffsets(ctx); err != nil {
-		return fmt.Errorf("group %q will get some events again, because its last commit failed: %w", c.group, err)
+		return fmt.Errorf("group %q will get some events again, because its last commit failed: %w", c.group, explainNoRoom(err))
 	}
 	return nil
 }

@@ -38,6 +38,14 @@ func (c *consumer) judge(failure kgo.FetchError) error {
 	return nil
 }
 
+// explainNoRoom rewords the error that a commit gets from a full cluster, since Kafka's text for it speaks of something else.
+func explainNoRoom(err error) error {
+	if errors.Is(err, kerr.InvalidCommitOffsetSize) {
+		return fmt.Errorf(`the cluster has no room for more commits; delete unused groups with "driftlog group delete": %w`, err)
+	}
+	return err
+}
+
 // watch says when an obstacle to reading appears, and when it is gone. It returns an error if a topic is deleted.
 func (c *consumer) watch(ctx context.Context, client *kgo.Client) error {
 	for last := ""; ; {
@@ -72,7 +80,7 @@ func (c *consumer) findObstacle(ctx context.Context, client *kgo.Client) (obstac
 		} else if err != nil {
 			return fmt.Sprint("the cluster does not answer for ", err), nil
 		}
-		c.addPartitions(client, places)
+		c.notePartitions(client, places)
 	}
 	advanced := c.advanced.Swap(false)
 	_, generation := client.GroupMetadata()
@@ -88,11 +96,12 @@ func (c *consumer) findObstacle(ctx context.Context, client *kgo.Client) (obstac
 	return obstacle, nil
 }
 
-// addPartitions reads from their start those that have been added to a topic. A group sees to that itself.
-func (c *consumer) addPartitions(client *kgo.Client, places []place) {
+// notePartitions keeps their starts, and reads from there those that have been added to a topic. A group adds them itself.
+func (c *consumer) notePartitions(client *kgo.Client, places []place) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for _, p := range places {
+		c.advanceTo(p.in(), 0).start = p.start
 		if _, known := c.starts[p.in()]; !known && c.group == "" {
 			c.starts[p.in()] = p.start
 			client.AddConsumePartitions(offsetsOf([]place{p}).KOffsets())
@@ -103,8 +112,13 @@ func (c *consumer) addPartitions(client *kgo.Client, places []place) {
 // countAssigned makes a callback that keeps count of the member's partitions.
 func (c *consumer) countAssigned(sign int64) func(context.Context, *kgo.Client, map[string][]int32) {
 	return func(_ context.Context, _ *kgo.Client, topics map[string][]int32) {
-		for _, partitions := range topics {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		for topic, partitions := range topics {
 			c.assigned.Add(sign * int64(len(partitions)))
+			for _, partition := range partitions {
+				c.advanceTo(topicPartition{topic, partition}, 0).elsewhere = true // one that is given counts once its commit is known
+			}
 		}
 	}
 }

@@ -31,7 +31,7 @@ func groupError(group string, err error) error {
 	case errors.Is(err, kerr.NonEmptyGroup), errors.Is(err, kerr.UnknownMemberID), errors.Is(err, kerr.RebalanceInProgress):
 		return fmt.Errorf(`group %q has members, which must stop first; see "driftlog group describe %s"`, group, group)
 	}
-	return fmt.Errorf("group %q: %w", group, err)
+	return fmt.Errorf("group %q: %w", group, explainNoRoom(err))
 }
 
 // fetchCommits finds none for a group that does not exist yet.

@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"io"
 	"math"
+	"os"
 	"os/signal"
 	"strconv"
 	"strings"
@@ -86,12 +87,21 @@ func (f *produceFlags) run(ctx context.Context, topic string, in io.Reader) erro
 	input := readLines(reading, in, f.binary, func(number int, text []byte) *line { return f.parse(template, number, text) })
 	var done account
 	err = f.storeAll(ctx, input, &lineSender{send: producer.send, safeBytes: safeBytes, roundLines: maxRoundLines}, &done)
-	if err == nil {
+	if err == nil || err == errInterrupted && isTerminal(in) { // there Ctrl-C is a usual way to end the input
 		return nil
 	} else if ctx.Err() != nil {
 		err = errInterrupted
 	}
 	return fmt.Errorf("%w\n%v", err, &done)
+}
+
+func isTerminal(in io.Reader) bool {
+	file, ok := in.(*os.File)
+	if !ok {
+		return false
+	}
+	info, err := file.Stat()
+	return err == nil && info.Mode()&os.ModeCharDevice != 0
 }
 
 func (f *produceFlags) storeAll(ctx context.Context, input *lineReader, sender *lineSender, done *account) error {
@@ -119,7 +129,7 @@ func (l *line) explain() error {
 	err := fmt.Errorf("line %d: %w", l.number, topicError(l.record.Topic, l.err, ""))
 	switch {
 	case errors.Is(err, kerr.MessageTooLarge):
-		return fmt.Errorf("%w; see the topic's max.message.bytes, and --max-message-bytes", err)
+		return fmt.Errorf("%w; the limit is the least of the topic's max.message.bytes, --max-message-bytes and %d MiB", err, catalog.MaxBatchBytes>>20)
 	case errors.Is(err, kerr.InvalidRecord) && l.record.Key == nil:
 		return fmt.Errorf("%w\nThe line has no key, which a compacted topic needs: see --key-delimiter", err)
 	}
@@ -141,7 +151,6 @@ func (f *produceFlags) connectProducer(ctx context.Context, topic string) (_ *ro
 		kgo.ProducerBatchCompression(codec),
 		kgo.ManualFlushing(),
 		kgo.MaxBufferedRecords(maxRoundLines),
-		kgo.RecordDeliveryTimeout(clientPatience),
 		// Otherwise an append that was sent is retried for as long as the cluster is away.
 		kgo.AllowIdempotentProduceCancellation(),
 	}

@@ -62,7 +62,7 @@ func splitAtLineFeeds(data []byte, atEOF bool) (advance int, text []byte, err er
 	return 0, nil, nil
 }
 
-// next waits for a line, and returns it with all that are ready. It returns none at the end of the input, or if the context ends first.
+// next waits for a line, and returns it with all that are ready. It returns none at the end of the input, and errInterrupted if the context ends first.
 func (r *lineReader) next(ctx context.Context) (ready []*line, err error) {
 	size := 0
 	for len(ready) == 0 || len(r.lines) > 0 && len(ready) < maxRoundLines && size < maxRoundBytes {
@@ -74,7 +74,7 @@ func (r *lineReader) next(ctx context.Context) (ready []*line, err error) {
 			ready, size = append(ready, l), size+l.bytes
 		case <-ctx.Done():
 			if len(r.lines) == 0 {
-				return nil, nil
+				return nil, errInterrupted
 			}
 		}
 	}

@@ -3,8 +3,10 @@ package main
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kerr"
@@ -21,6 +23,7 @@ const (
 var (
 	errNotSent     = errors.New("not sent")
 	errInterrupted = errors.New("interrupted")
+	errNoAnswer    = fmt.Errorf(`the cluster has acknowledged nothing for %v; see "driftlog status"`, clientPatience)
 )
 
 // A line is one event of the input, and what became of it.
@@ -127,9 +130,8 @@ func (p *roundProducer) flush(ctx context.Context, client *kgo.Client, lines []*
 	if ctx.Err() != nil {
 		return false
 	}
-	patient, giveUp := context.WithCancel(context.WithoutCancel(ctx))
-	defer giveUp()
-	defer context.AfterFunc(ctx, func() { time.AfterFunc(interruptGrace, giveUp) })()
+	patient, heard, stop := whileAnswersCome(ctx)
+	defer stop()
 	var answered sync.WaitGroup
 	answered.Add(len(lines))
 	for _, l := range lines {
@@ -137,12 +139,18 @@ func (p *roundProducer) flush(ctx context.Context, client *kgo.Client, lines []*
 			if l.err = err; err == nil {
 				l.record.Partition, l.record.Offset = r.Partition, r.Offset
 			}
+			heard()
 			answered.Done()
 		})
 	}
 	if client.Flush(patient) != nil {
 		p.close() // which answers the rest
 		answered.Wait()
+		for _, l := range lines {
+			if errors.Is(l.err, kgo.ErrClientClosed) {
+				l.err = errNoAnswer
+			}
+		}
 		return false
 	}
 	answered.Wait()
@@ -151,6 +159,25 @@ func (p *roundProducer) flush(ctx context.Context, client *kgo.Client, lines []*
 		return false
 	}
 	return true
+}
+
+// whileAnswersCome returns a context that ends once heard has not been called for clientPatience, or interruptGrace after ctx.
+// A round as a whole has no time limit: in small batches, or over a slow link, a healthy one takes minutes.
+func whileAnswersCome(ctx context.Context) (patient context.Context, heard, stop func()) {
+	patient, giveUp := context.WithCancel(context.WithoutCancel(ctx))
+	forget := context.AfterFunc(ctx, func() { time.AfterFunc(interruptGrace, giveUp) })
+	var silence atomic.Int64
+	go func() {
+		defer giveUp()
+		for silence.Add(int64(time.Second)) <= int64(clientPatience) {
+			select {
+			case <-patient.Done():
+				return
+			case <-time.After(time.Second):
+			}
+		}
+	}()
+	return patient, func() { silence.Store(0) }, func() { forget(); giveUp() }
 }
 
 func (p *roundProducer) close() {
