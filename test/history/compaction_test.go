@@ -196,10 +196,11 @@ func TestWithBothPoliciesOldKeysExpireAlthoughTheBaseIsWrittenAgainAndAgain(t *t
 				r.Fatalf("offset %d is still there", start)
 			}
 		}
-		time.Sleep(time.Minute)
+		cleanBy := time.Now().Add(time.Minute)
+		time.Sleep(40 * time.Second)
 		// Keys are still expiring. Read just after the start has moved, since a read that it overtakes is rightly out of range.
-		for start, began := o.start(tb.p), time.Now(); o.start(tb.p) == start; time.Sleep(latency) {
-			if time.Since(began) > time.Minute {
+		for start := o.start(tb.p); o.start(tb.p) == start; time.Sleep(latency) {
+			if time.Now().After(cleanBy) {
 				r.Fatalf("offset %d is still there", start)
 			}
 		}
