@@ -47,7 +47,7 @@ type Clients struct {
 	// Served says that one has appended, read or kept its place in a group, or waits in a fetch.
 	// Asked says that one has asked where a topic or a group is. A health check does neither.
 	Served, Asked bool
-	// Reached says that one has asked anything else of a partition or a group. It shows that
+	// Reached says that one has asked anything else of a partition, a group or a transaction. It shows that
 	// they can come, and is no reason to expect them again.
 	Reached bool
 	// Left says that a connection has closed on which one was served, and Connected that some such is open.

@@ -22,6 +22,7 @@ func (s *Server) initProducerID(ctx context.Context, req *kmsg.InitProducerIDReq
 	resp := &kmsg.InitProducerIDResponse{ProducerID: -1, ProducerEpoch: -1}
 	// Some clients send an empty id for none.
 	if req.TransactionalID != nil && *req.TransactionalID != "" {
+		raise(&s.config.Visits.reached)
 		epoch, code := s.initTransactions(ctx, req)
 		if resp.ErrorCode = code; code == 0 {
 			resp.ProducerID, resp.ProducerEpoch = epoch.ProducerID, epoch.Number

@@ -63,7 +63,8 @@ func (c *call) noteRequest() {
 		raise(&v.quit)
 		raise(&v.reached)
 	case kmsg.ListOffsets, kmsg.OffsetForLeaderEpoch, kmsg.DeleteRecords, kmsg.OffsetFetch, kmsg.JoinGroup, kmsg.SyncGroup,
-		kmsg.DescribeGroups, kmsg.ConsumerGroupDescribe, kmsg.DeleteGroups, kmsg.OffsetDelete:
+		kmsg.DescribeGroups, kmsg.ConsumerGroupDescribe, kmsg.DeleteGroups, kmsg.OffsetDelete,
+		kmsg.AddPartitionsToTxn, kmsg.AddOffsetsToTxn, kmsg.TxnOffsetCommit, kmsg.EndTxn, kmsg.DescribeTransactions:
 		raise(&v.reached)
 	}
 }

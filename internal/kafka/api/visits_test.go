@@ -59,3 +59,22 @@ func TestANodeKnowsWhenItHasHungUpOnItsLastClient(t *testing.T) {
 		}
 	})
 }
+
+// A producer may append through one node, and ask another again and again for its transaction's coordinator.
+func TestARequestToATransactionsCoordinatorShowsThatClientsReachTheNode(t *testing.T) {
+	visits := new(Visits)
+	inVirtualTime(t, Config{Visits: visits}, func(t *testing.T, s *testServer) {
+		for _, req := range []kmsg.Request{
+			&kmsg.InitProducerIDRequest{TransactionalID: new("ledger")},
+			&kmsg.AddPartitionsToTxnRequest{TransactionalID: "ledger"},
+			&kmsg.AddOffsetsToTxnRequest{TransactionalID: "ledger", Group: "g"},
+			&kmsg.TxnOffsetCommitRequest{TransactionalID: "ledger", Group: "g"},
+			&kmsg.EndTxnRequest{TransactionalID: "ledger"},
+			&kmsg.DescribeTransactionsRequest{TransactionalIDs: []string{"ledger"}},
+		} {
+			if ask[kmsg.Response](s.dial(), req); !visits.Take().Reached {
+				t.Errorf("%T does not count", req)
+			}
+		}
+	})
+}
