@@ -24,13 +24,15 @@ The runs shared eight cores with each other, so their times are rough.
 | 100 | 7108f58 | 1, 2, 2 | 0.4 |
 | 100 | before this review | 4, 26, 24 | 5.5 |
 | 100 | with the backoff | 3, 38, 4 | 5.4 |
-| 100 | and single keys | 2, 20, 7 | 3.7 |
+| 100 | and single keys (three runs) | 2 to 24 | 3.7 to 4.0 |
+| 100 | and no replicas before admission (chosen, three runs) | 3 to 9 | 0.6 to 1.0 |
 | 60 | 7108f58 | 2 to 32 | 14, 20 |
-| 60 | with both | 41, and over 43 | 12, 12 |
+| 60 | backoff and single keys | 41, and over 43 | 12, 12 |
+| 60 | and no replicas before admission | 44 | 5.2 |
 
-The first guess was that the races' own puts did this, but the backoff gained nothing there. One joining node had 12,244 throttled gets of class `flush` in 12 s.
-Its log points to replicas that follow lanes through the store. It seems that a race's burst makes commits late, and that those gets then keep the store saturated. That is not proved.
-The driver does not pace that class. No run lost an event, but in one of 7108f58 readers fell behind retention.
+The first guess was that the races' own puts did this, but the backoff gained nothing there. One joining node had 12,244 throttled gets of class `flush`, which the driver does not pace, in 12 s.
+It was preparing replicas through the store, and so kept that too busy to decide its race. A node now tends none until it is admitted. Only these runs show that: it has no test.
+No run lost an event, but in one of 7108f58 readers fell behind retention.
 
 **A very short window can be missed.** See the third row below. The next race is ten minutes later.
 
