@@ -83,6 +83,8 @@ func TestALateDeliveryIsExpectedOnlyAsFarAsAKnownCauseExplainsIt(t *testing.T) {
 	}{
 		"it waited for a frozen node":                  {asksAFrozenNode, true},
 		"it waited for a slow node":                    {fault("n4", history.Slow, 2.01, 7, wait("member", "n4")), true},
+		"it waited for a node without the store":       {fault("n4", history.Storeless, 2.01, 7, wait("member", "n4")), true},
+		"only another node was without the store":      {fault("n4", history.Storeless, 2.01, 7, wait("member", "n3")), false},
 		"a node had just been cut off from clients":    {fault("n4", history.ClientCut, 2.01, 4.6), true},
 		"the store had just come back":                 {fault("", history.Storeless, -9, -1), true},
 		"it had to join its group anew":                {[]history.Entry{stranded, {Kind: history.Assigned, At: s(3.5), Client: "member", Group: "steady"}}, true},

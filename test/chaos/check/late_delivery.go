@@ -73,14 +73,14 @@ func withCatchUp(spans ...[]span) setbacks {
 	return merged(causes)
 }
 
-// waitsOnFaultyNodes has the times for which any request of a group's members was at a node that a fault made silent or slow.
+// waitsOnFaultyNodes has the times for which any request of a group's members was at a node that a fault made silent or slow, or cut off from the store.
 func (c *checker) waitsOnFaultyNodes(group string) (waits []span) {
 	for _, e := range c.deliveries.keptWaiting {
 		if c.deliveries.groupOf[e.Client] != group {
 			continue
 		}
 		for _, f := range c.conditions.faults {
-			if (f.hidesANode() || f.hidesReaders) && f.node == e.Node && f.outer.overlaps(span{e.Asked, e.At}) {
+			if (f.hidesANode() || f.hidesReaders || f.effect == history.Storeless) && f.node == e.Node && f.outer.overlaps(span{e.Asked, e.At}) {
 				waits = append(waits, span{max(e.Asked, f.outer.from), min(e.At, f.outer.to)})
 			}
 		}
