@@ -17,7 +17,7 @@ It caps no franz-go client below KIP-890. The other way round `old-transactions-
 
 **Its first run failed.** It kept every promise about what is stored and read, but two readers never finished. They were Java's and librdkafka's, in no group, and had lost every node that they knew when all were replaced.
 Java goes back to its seed when all its nodes are in backoff at once. Its log shows it dialling one dead node a second, with a backoff of a second, so that never happened, and its other trigger takes 300 s.
-librdkafka's log shows no return to its seed either. Neither reached a live node, and the rig's nodes lack `--bootstrap`, so this is the known miss `replaced-in-silence`.
+librdkafka's log shows no return to its seed either. Neither reached a live node, and the rig's nodes lack `--bootstrap`, so we took this for the known miss `replaced-in-silence`. [A review](reviews/changed-fault-tests.md) found that it was a new case of it.
 These consumers now have the `metadata.recovery.rebootstrap.trigger.ms` that [failover.md](../docs/failover.md#when-every-node-is-replaced) advises. The seed, episodes, load and deadlines are as they were.
 
 **The second run passed,** in 5:12, with 2,360 transactions and 75 takeovers. By mistake another fault run shared its eight cores. So 7% of its probes were late, and some deliveries were late with no known cause.
