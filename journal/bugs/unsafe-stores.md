@@ -40,6 +40,22 @@ the nodes that it cannot reach, and every node reads the record again as it begi
 A node that reaches no peer otherwise does not wait for them, or recovery from the loss of all nodes would. If one then shows life in the store, the node races it there before it takes a lane.
 A peer that is frozen, of an older build, or unable to put is excused, and another is tried. A node whose own puts fail is not excused.
 
+## A short window behind much jitter
+
+After the review we tried gateways that buffer the body, wait for a random time, and then check and write in under a millisecond. Two nodes were started, each on its own gateway.
+
+| jitter | second nodes admitted, with 12 keys in the later rounds | with 36 (chosen) |
+|---|--:|--:|
+| 20 ms | 2 of 350 | 0 of 350 |
+| 60 ms | 95 of 200 | 58 of 200 |
+
+A pair of puts overlaps with a chance of about twice the window over the jitter, and holding cannot raise that. More puts to one key do no better than as many pairs.
+At 60 ms, a miss of one in 10,000 would take some hundreds of pairs. From outside, that store looks like a sound one of 30 to 150 ms, so every start would pay:
+seconds of waiting, and with nodes that fail every three minutes, about half as many puts again as the lanes make. That was not built.
+
+Instead a pass now lasts 15 s at first, and twice as long each time, up to ten minutes. That delays no start, and adds five races in a pair's first ten minutes.
+By arithmetic, the 29% above falls to 0.2% within four minutes. What is left is the known issue `seldom-unsafe-store`.
+
 ## While running
 
 Two 200s for one put are rightly given if the key was deleted in between, as when a late twin lands on a collected slot. So they count only for keys that are never deleted, and for

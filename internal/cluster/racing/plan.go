@@ -14,15 +14,17 @@ const (
 	fanout = 8
 	// A joining node has at most maxTries races under way. It goes on without a peer that has failed it maxFailures times.
 	maxTries, maxFailures = 3, 2
-	// A pass lasts for passLife, since a store or its gateways can be changed under a running cluster.
-	passLife = 10 * time.Minute
+	// One race can miss a store that is open to a second put only for an instant, so the first pass lasts for just firstPassLife.
+	// Each further one lasts twice as long, up to passLife, since a store or its gateways can be changed under a running cluster.
+	firstPassLife, passLife = store.RetryLater, 10 * time.Minute
 )
 
 // A record is what has come of the races with one peer.
 type record struct {
-	running  int
-	passed   bool
-	passedAt time.Duration
+	running int
+	passed  bool
+	// The last pass lasts for life from passedAt.
+	passedAt, life time.Duration
 	// failures counts the races in a row that the peer did not finish. cannotRace says that it is of an older build.
 	failures   int
 	cannotRace bool
@@ -124,7 +126,7 @@ func (p *plan) try(now, latency time.Duration, peers []*format.Statement) *forma
 
 func (p *plan) due(now time.Duration, id format.NodeID) bool {
 	r := p.of(id)
-	return r.running == 0 && now >= r.retryAt && (!r.passed || now-r.passedAt >= passLife)
+	return r.running == 0 && now >= r.retryAt && (!r.passed || now-r.passedAt >= r.life)
 }
 
 // maintain is for a node that has been admitted. It races the living node before it on the ring of ids, which joins up what
@@ -139,7 +141,7 @@ func (p *plan) maintain(now time.Duration, v *routing.View) (rival *format.State
 			rival = peer
 		}
 	}
-	if !p.due(now, rival.ID) || rival.ID == self && now < passLife {
+	if !p.due(now, rival.ID) || rival.ID == self && now < firstPassLife {
 		return nil
 	}
 	return rival

@@ -18,6 +18,7 @@ import (
 	"driftlog/internal/cluster/mesh"
 	"driftlog/internal/cluster/routing"
 	"driftlog/internal/format"
+	"driftlog/internal/sleep"
 	"driftlog/internal/store"
 	"driftlog/internal/store/race"
 	"driftlog/internal/timing"
@@ -85,7 +86,7 @@ func (r *Racer) Run(ctx context.Context) {
 	defer races.Wait()
 	races.Go(func() { r.takeInvitations(ctx) })
 	admitted := false
-	for tick := joinTick; sleep(ctx, tick); {
+	for tick := joinTick; sleep.For(ctx, tick); {
 		rival, admit := r.step(admitted)
 		if rival != nil {
 			races.Go(func() {
@@ -122,7 +123,7 @@ func (r *Racer) step(admitted bool) (rival *format.Statement, admit bool) {
 // If one has shown life in the store since, this waits for the race with it.
 func (r *Racer) AwaitFirstRace(ctx context.Context) {
 	for r.throughStore.Load() > 0 && len(r.config.View().Beating) > 0 && !r.hasPassed.Load() {
-		if !sleep(ctx, timing.Tick) {
+		if !sleep.For(ctx, timing.Tick) {
 			return
 		}
 	}
@@ -164,7 +165,7 @@ func (r *Racer) Serve(ctx context.Context, caller format.NodeID, conn net.Conn) 
 
 func (r *Racer) takeInvitations(ctx context.Context) {
 	var taken *race.StoreLine
-	for last := time.Now(); sleep(ctx, timing.KeepAlive); {
+	for last := time.Now(); sleep.For(ctx, timing.KeepAlive); {
 		if v := r.config.View(); v.Self.Condition != format.Starting && len(v.Beating) == 0 && time.Since(last) < invitationInterval {
 			continue
 		}
@@ -183,7 +184,7 @@ func (r *Racer) takeInvitations(ctx context.Context) {
 // watchEndpoint tests the store again and again while there is a record that it has failed a start through this node's endpoint.
 // The record alone stops no running node, since the one that failed may have had a proxy of its own.
 func (r *Racer) watchEndpoint(ctx context.Context) {
-	for sleep(ctx, store.RetryLater) {
+	for sleep.For(ctx, store.RetryLater) {
 		if errors.As(race.Recorded(ctx, store.Impatient(r.config.Client), store.Live, r.config.EndpointKey), new(*race.Unsafe)) {
 			self := r.config.View().Self.ID
 			r.begin(self)
@@ -228,6 +229,7 @@ func (r *Racer) finish(peer format.NodeID, err error, failed bool) (excused bool
 	switch record.running--; {
 	case err == nil:
 		record.passed, record.passedAt, record.failures = true, now, 0
+		record.life = min(max(2*record.life, firstPassLife), passLife)
 		r.hasPassed.Store(true)
 	case failed:
 		r.condemned = true
@@ -246,13 +248,4 @@ func (r *Racer) finish(peer format.NodeID, err error, failed bool) (excused bool
 		record.retryAt = now + record.backoff/joiningHaste
 	}
 	return record.excused() && !was
-}
-
-// sleep reports false if the context has ended.
-func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-ctx.Done():
-	case <-time.After(d):
-	}
-	return ctx.Err() == nil
 }

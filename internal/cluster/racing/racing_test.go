@@ -18,6 +18,7 @@ import (
 	"driftlog/internal/cluster/mesh"
 	"driftlog/internal/cluster/routing"
 	"driftlog/internal/format"
+	"driftlog/internal/sleep"
 	"driftlog/internal/store"
 	"driftlog/internal/store/driver"
 	"driftlog/internal/store/race"
@@ -38,7 +39,7 @@ type gateway struct {
 }
 
 func (g gateway) PutIfAbsent(ctx context.Context, key string, body [][]byte) error {
-	if err := store.AwaitRelease(ctx); err != nil || !sleep(ctx, g.far) || g.failing.Load() || g.limit != nil && !g.limit.Allow() {
+	if err := store.AwaitRelease(ctx); err != nil || !sleep.For(ctx, g.far) || g.failing.Load() || g.limit != nil && !g.limit.Allow() {
 		return store.ErrThrottled
 	}
 	lock, _ := g.locks.LoadOrStore(key, make(chan struct{}, 1))
@@ -50,7 +51,7 @@ func (g gateway) PutIfAbsent(ctx context.Context, key string, body [][]byte) err
 	if _, err := g.Get(ctx, key, store.Range{}); err == nil {
 		return store.ErrExists
 	}
-	sleep(ctx, latency)
+	sleep.For(ctx, latency)
 	return g.Put(ctx, key, body[:1])
 }
 

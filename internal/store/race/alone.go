@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"driftlog/internal/sleep"
 	"driftlog/internal/store"
 )
 
@@ -35,7 +36,7 @@ func Alone(ctx context.Context, bucket store.Bucket) (keys []string, err error) 
 		case r.twoWinners:
 			return keys, TwoWinners()
 		case refusals < minRefusals:
-			if backoff = min(2*backoff, maxHold); !sleep(ctx, backoff) {
+			if backoff = min(2*backoff, maxHold); !sleep.For(ctx, backoff) {
 				return keys, fmt.Errorf("%w (%v)", ErrInconclusive, r.failure)
 			}
 		case rounds >= maxRounds || time.Since(began)+r.took >= roundsTime:
@@ -124,7 +125,7 @@ func overtake(ctx context.Context, bucket store.Bucket, keys []string) []*put {
 	defer stop()
 	go func() {
 		if _, err := bucket.Get(ctx, newDir()+"missing", store.Range{}); store.Decisive(err) {
-			sleep(waiting, overtaking.At(time.Since(began)))
+			sleep.For(waiting, overtaking.At(time.Since(began)))
 			stop()
 		}
 	}()
@@ -138,6 +139,6 @@ func overtake(ctx context.Context, bucket store.Bucket, keys []string) []*put {
 		case <-waiting.Done():
 		}
 	}
-	sleep(ctx, minHold-time.Since(began))
+	sleep.For(ctx, minHold-time.Since(began))
 	return puts
 }

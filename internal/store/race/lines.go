@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"driftlog/internal/format"
+	"driftlog/internal/sleep"
 	"driftlog/internal/store"
 	"driftlog/internal/timing"
 )
@@ -107,7 +108,7 @@ func (l *StoreLine) await(ctx context.Context, key string, message any) error {
 		if found, err := l.get(ctx, key, message); found || err != nil {
 			l.Spent = append(l.Spent, key)
 			return err
-		} else if !sleep(ctx, timing.Tick/2) {
+		} else if !sleep.For(ctx, timing.Tick/2) {
 			return ctx.Err()
 		}
 	}

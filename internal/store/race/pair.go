@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"driftlog/internal/format"
+	"driftlog/internal/sleep"
 	"driftlog/internal/store"
 )
 
@@ -16,6 +17,8 @@ import (
 
 const (
 	pairKeys = 12
+	// Jitter can part two puts by far more than a quick store needs for one. With quickKeys in a round, some pair still overlaps.
+	quickKeys = 3 * pairKeys
 	// A race that lacks refusals goes on with one key at a time, until it has had maxRounds in a row without one.
 	maxSingleRounds = minRefusals * maxRounds
 	// minSkew is what the two nodes' schedulers may put between them.
@@ -74,7 +77,11 @@ func Challenge(ctx context.Context, bucket store.Bucket, line Line) (keys []stri
 		if err != nil || s.refusals < minRefusals || time.Since(began) > 2*roundsTime {
 			break
 		}
-		_, _, err = s.lead(ctx, pairKeys, func(skew time.Duration) time.Duration { return skew >> (2 * (more + 1)) })
+		keys := quickKeys
+		if s.failing {
+			keys = pairKeys // the store may be throttling
+		}
+		_, _, err = s.lead(ctx, keys, func(skew time.Duration) time.Duration { return skew >> (2 * (more + 1)) })
 	}
 	if err == nil {
 		err = s.leadSingly(ctx)
@@ -93,7 +100,7 @@ func (s *side) leadSingly(ctx context.Context) (err error) {
 		if futile++; s.refusals > before {
 			futile = 0
 		} else {
-			sleep(ctx, minHold)
+			sleep.For(ctx, minHold)
 		}
 	}
 	return err
@@ -186,7 +193,7 @@ func (s *side) exchange(ctx context.Context, ours message, worked time.Duration)
 func sweep(ctx context.Context, puts []*put, length time.Duration) (began time.Time) {
 	began = time.Now()
 	for i, p := range puts {
-		sleep(ctx, length*time.Duration(i)/time.Duration(len(puts))-time.Since(began))
+		sleep.For(ctx, length*time.Duration(i)/time.Duration(len(puts))-time.Since(began))
 		p.release()
 	}
 	return began

@@ -157,12 +157,3 @@ func decodeText(object []byte) (string, error) {
 	text := d.Text()
 	return text, d.Finish()
 }
-
-// sleep reports false if the context has ended.
-func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-ctx.Done():
-	case <-time.After(d):
-	}
-	return ctx.Err() == nil
-}

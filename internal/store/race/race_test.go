@@ -14,11 +14,14 @@ import (
 	"testing/synctest"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"driftlog/internal/store"
 	"driftlog/internal/store/driver"
 	"driftlog/internal/store/race"
 	"driftlog/internal/tools/localstore"
 	"driftlog/test/gateway"
+	"driftlog/test/known"
 )
 
 func must(t *testing.T, err error) {
@@ -158,6 +161,54 @@ func TestRoundsWithoutAVerdictBackOff(t *testing.T) {
 		const keysPerRound = 5
 		if keys, _ := race.Alone(ctx, hidesLosers{driver.NewMemory()}); len(keys) > 7*keysPerRound {
 			t.Errorf("a store that throttles got %d rounds in five seconds", len(keys)/keysPerRound)
+		}
+	})
+}
+
+// slipsSeldom lets one in a thousand puts to a taken key win.
+type slipsSeldom struct {
+	store.Bucket
+	refusals *atomic.Int64
+}
+
+func (b slipsSeldom) PutIfAbsent(ctx context.Context, key string, body [][]byte) error {
+	err := b.Bucket.PutIfAbsent(ctx, key, body)
+	if errors.Is(err, store.ErrExists) && b.refusals.Add(1)%1000 == 0 {
+		return b.Put(ctx, key, body)
+	}
+	return err
+}
+
+func TestAStoreThatSeldomLetsTwoPutsWinIsRefusedAtTheStart(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		if _, err := race.Alone(t.Context(), slipsSeldom{driver.NewMemory(), new(atomic.Int64)}); err == nil {
+			known.Shows(t, "seldom-unsafe-store", "it passed")
+		} else if !errors.As(err, new(*race.Unsafe)) {
+			t.Error(err)
+		}
+	})
+}
+
+type rateLimited struct {
+	store.Bucket
+	limit *rate.Limiter
+}
+
+func (b rateLimited) PutIfAbsent(ctx context.Context, key string, body [][]byte) error {
+	if !b.limit.Allow() {
+		return store.ErrThrottled
+	}
+	return b.Bucket.PutIfAbsent(ctx, key, body)
+}
+
+func TestAStoreWithFewRequestsToSpareIsSoonProved(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
+		defer cancel()
+		if _, err := race.Alone(ctx, rateLimited{driver.NewMemory(), rate.NewLimiter(10, 2)}); errors.Is(err, race.ErrInconclusive) {
+			known.Shows(t, "join-while-throttled", "with ten puts a second there was no verdict in five seconds")
+		} else if err != nil {
+			t.Error(err)
 		}
 	})
 }
