@@ -36,4 +36,5 @@ We judged two histories again, and printed the unexplained part of every delay o
 
 Those are not causes of an open bug, so we added no excuse. Over 2 s they would be true breaches of the promise. The margin is thin, and a run on shared cores had 2.58 s.
 
-In virtual time, 200 runs of `kill-two` and `kill-all` passed, and `offsets-refused-twice` showed 6 times. By franz-go's source the same lookup can fail for EndTxn, which is not excused and has not been seen.
+In virtual time, 171 runs of `kill-two` and `kill-all` passed before the time limit of the trial cut it short, and `offsets-refused-twice` showed 13 times. The whole suite passed three times.
+By franz-go's source the same lookup can fail for EndTxn, which is not excused and has not been seen.
