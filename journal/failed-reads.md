@@ -83,3 +83,10 @@ A spill that is *lost* never comes back, so a refusal lasts until the producer t
 `TestAnUnservedObjectIsNeverTakenForMissing` fails every get of one kind of object for 35 s, patient or not, while topics are cleaned and nodes crash. It has a random stream of its own.
 `make sim` runs 100 seeds, in 26 s of processor. Three mutants restore the old mistakes, and one of the first six seeds catches each.
 Our first version had not caught one of them when we stopped it: ordinary producers are answered long before their batches are cleaned. So each partition now has a producer that hears no answer.
+
+## A spill that goes with its topic
+
+Seed 1256 of the simulator stored a batch twice with no object lost. Its topic had just been deleted, and another node had swept the topic's spills.
+The owner had not heard of that, took the spill for lost, and let a trimmed log stand in. Nobody could read the copy, but its producer got a second offset.
+
+Sweeping only once every lane has dropped the topic would need the other lanes' committed state. A spill's rewrite already asks the catalog before it calls one lost, and a recall now does the same.

@@ -2,6 +2,7 @@ package chores
 
 import (
 	"context"
+	"errors"
 
 	"driftlog/internal/format"
 	"driftlog/internal/log/chain"
@@ -10,8 +11,20 @@ import (
 	"driftlog/internal/store"
 )
 
-// Search is [producers.Recall.Search].
+// Search is [producers.Recall.Search]. The log stands in for a missing spill only if that has been lost. Any node sweeps a
+// deleted topic's spills, perhaps before this owner has heard of the deletion, and a retry must not be stored again meanwhile.
 func (c *Chores) Search(ctx context.Context, r *producers.Recall) {
+	if r.Damage == nil || r.Finding == producers.NotSearched {
+		c.searchLog(ctx, r)
+	}
+	if r.Damage != nil && r.Err == nil && !c.stillNeeds(ctx, r.Partition, r.Spill) {
+		r.Err = errSpillSwept
+	}
+}
+
+var errSpillSwept = errors.New("the spill may have gone with its topic")
+
+func (c *Chores) searchLog(ctx context.Context, r *producers.Recall) {
 	r.Search(ctx, func() (log producers.Log, err error) {
 		err = chain.ErrNotOwner
 		c.inspect(func(s *fold.State) {

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"driftlog/internal/format"
+	"driftlog/internal/log/chores"
 	"driftlog/test/known"
 )
 
@@ -121,4 +122,21 @@ func TestARetryOfAnExpiredBatchIsNotStoredAgainThoughItsSpillIsLost(t *testing.T
 	} else if retry.Err == nil {
 		s.wantOffset(retry, 0)
 	}
+}
+
+// Any node sweeps a deleted topic's spills, perhaps before this owner has heard of the deletion.
+func TestASpillThatHasGoneWithItsTopicIsNotTakenForLost(t *testing.T) {
+	s := newStage(t)
+	owner := s.spilledAfter(3)
+	s.must(owner.keep(cuts["trimmed"](3)))
+	s.must(s.bucket.Delete(t.Context(), s.keys(format.SpillsPrefix)))
+	host := owner.host(nil)
+	host.Topics = catalogOf{deleted: true}
+	retry := owner.repeat(0)
+	r := owner.recalls[0]
+	if owner.recalls = nil; owner.consult(r) {
+		chores.New(host).Search(t.Context(), r)
+	}
+	owner.Recalled(r)
+	s.wantError(owner.finish(retry), ErrUnrecalled)
 }

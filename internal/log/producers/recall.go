@@ -114,7 +114,7 @@ func (r *Recall) Consult(read func() (*format.Spill, error)) (search bool) {
 	switch {
 	case errors.Is(err, format.ErrDamaged):
 		r.Lost, r.Damage = true, err
-		return r.Finding == NotSearched
+		return true
 	case errors.Is(err, store.ErrGivenUp):
 		r.Unserved = err
 		return true
