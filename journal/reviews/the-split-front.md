@@ -24,7 +24,7 @@ They ran on 16 cores that were shared with other work.
 - `TestADeadMembersPartitionsAreReadAgainWhileItsCoordinatorKeepsChanging` took 55.1 and 57.0 s for two clients, where 53.5 s is promised. The review's own copies of the other test had raised the load to 670.
   At a load near 100 they took 48.5 and 48.6 s.
 - `TestClientsCarryOnAcrossANodesDeath` ran out of time for KafkaJS in three roles, and for Sarama in two. All five spanned those three minutes of overload.
-  Each had read and committed every acknowledged event, and was in its last step, in which a new member resumes. Sarama's cases have not been run to their end since.
+  Each had read and committed every acknowledged event, and was in its last step, in which a new member resumes. At a load near 60, KafkaJS passed in 127, 158 and 169 s of its 240 s. Sarama's cases have not been run to their end since.
 
 ## What held
 
