@@ -1,7 +1,7 @@
 # The journal
 
 One file for each decision: the problem, the options with their figures, what failed, and why one won.
-[ARCHITECTURE.md](../ARCHITECTURE.md) describes the result.
+[ARCHITECTURE.md](../ARCHITECTURE.md) describes the result. [Bugs](bugs/README.md) and [reviews](reviews/README.md) have folders of their own.
 
 ## Appending
 
@@ -77,6 +77,7 @@ One file for each decision: the problem, the options with their figures, what fa
 | [catching-up-on-a-full-network](catching-up-on-a-full-network.md) | Gets of old data keep to a window of bytes, which shrinks when flushes are late. |
 | [pacing-packs](pacing-packs.md) | A pack leaves at twice the rate at which its lane fills. What else held up a busy lane on separate machines. |
 | [a-kill-in-a-storm](a-kill-in-a-storm.md) | A new standby waits for a checkpoint, so that a takeover's reads do not starve flushes. |
+| [failed-reads](failed-reads.md) | Every read of the store, what its failure proves, and when the log may stand in for a spill. |
 
 ## Running it
 
@@ -89,6 +90,18 @@ One file for each decision: the problem, the options with their figures, what fa
 | [other-peoples-clients](other-peoples-clients.md) | Every client runs the same tests behind one contract. Slow questions count as heartbeats. |
 | [applications](applications.md) | Streams, Flink, Connect and loops count exactly through faults. librdkafka is woken when it waits for a coordinator that it has dropped. |
 | [upgrades](upgrades.md) | A write version in the catalog, and in each lane's chain, lets two builds run together. What release 0.1 could decode, and would have got wrong. |
+| [habits-of-real-stores](habits-of-real-stores.md) | Dials outlast DNS, listings and deletes go on from what they have done, and every 503 is throttling. |
+| [topic-settings](topic-settings.md) | Settings are read as Kafka reads them, and stored so that earlier builds keep them. |
+| [leaving-format-1](leaving-format-1.md) | Nodes no longer run at write version 1. A bucket is raised with no node running. |
+
+## Structure
+
+| | what was decided |
+|---|---|
+| [splitting-the-front](splitting-the-front.md) | The Kafka front is `api`, `wire`, `compat` and `steer`, and handlers name no client. |
+| [node-only-wires](node-only-wires.md) | `node` went from 4,600 lines to 1,900, and serves no request itself. |
+| [admission-apart](admission-apart.md) | The gate, the allowances and the throttle time are a pure package. |
+| [one-mesh](one-mesh.md) | The peer protocols share their framing and their connections' lives, and keep their bytes. |
 
 ## Checking and measuring
 
@@ -140,187 +153,5 @@ One file for each decision: the problem, the options with their figures, what fa
 | [reconnect-storms](reconnect-storms.md) | A stale hang-up made a reader spin, and load machines ran out of ports. |
 | [overload](overload.md) | One window of bytes, at each node's sockets and in each lane, shrinks while appends are late. Packs come first, late segments are cut smaller, and handshakes take turns. |
 | [judging-transactions](judging-transactions.md) | The fault rig judges transactions and compaction by scans, apart from its other load. What it found, and how long a commit takes. |
-
-## Bugs
-
-Each says how the bug showed, its cause, its fix, its test and what the fix cost. The letters are from an independent review: L is lost data or a wrong answer,
-T transactions, H a hang, S security, M memory, P a promise of time, and C a test that failed by chance.
-
-| | |
-|---|---|
-| [bug-l1-false-acks](bugs/l1-false-acks.md) | L1: franz-go gave a stored batch's sequence to another |
-| [bug-l2-used-sequences](bugs/l2-used-sequences.md) | L2: a new batch with a used sequence was called a duplicate |
-| [bug-l3-acks-without-offsets](bugs/l3-acks-without-offsets.md) | L3: a member denied a stored batch, and librdkafka reported offset -1 |
-| [bug-l4-retry-after-recompression](bugs/l4-retry-after-recompression.md) | L4: a stored batch's retry was refused after `compression.type` changed |
-| [bug-l5-answers-in-place-of-the-store](bugs/l5-answers-in-place-of-the-store.md) | L5: any HTTP 200 counted as the store's word |
-| [bug-l6-frozen-deletion](bugs/l6-frozen-deletion.md) | L6: a deletion that waited in a frozen node removed later events |
-| [bug-l7-late-changes](bugs/l7-late-changes.md) | L7: a deletion or a setting took effect late, with no pause |
-| [bug-l8-order-on-a-connection](bugs/l8-order-on-a-connection.md) | L8: one connection's requests took effect out of order |
-| [bug-l9-kafkajs-one-leader](bugs/l9-kafkajs-one-leader.md) | KafkaJS reported success for events that were not stored |
-| [bug-l10-past-a-refusal](bugs/l10-past-a-refusal.md) | A batch was stored past a refused one of its connection |
-| [bug-l11-late-batches](bugs/l11-late-batches.md) | A late batch is stored behind a later one |
-| [bug-l12-commit-under-a-deleted-topic](bugs/l12-commit-under-a-deleted-topic.md) | L12: an acknowledged commit was filed under a deleted topic |
-| [bug-l13-revoked-while-asking](bugs/l13-revoked-while-asking.md) | L13: librdkafka fetched a partition that it had given up |
-| [bug-l14-member-behind](bugs/l14-member-behind.md) | L14: a member denied an event over 600 ms after another node had served it |
-| [bug-l14-woken-owner](bugs/l14-woken-owner.md) | L14: a former owner that woke said that there was nothing more |
-| [bug-l14-woken-owners-echo](bugs/l14-woken-owners-echo.md) | L14: a former owner that woke vouched for its members' replicas |
-| [bug-l15-store-clock](bugs/l15-store-clock.md) | L15: a wrong `Date` expired events and commits |
-| [bug-l16-lost-checkpoints](bugs/l16-lost-checkpoints.md) | L16: a lane that had lost its checkpoints started again at offset 0 |
-| [bug-l17-lost-segments](bugs/l17-lost-segments.md) | L17: the offsets of lost segments went to other events |
-| [bug-l18-emptied-bucket](bugs/l18-emptied-bucket.md) | L18: a new cluster took over what the old one's node wrote last |
-| [bug-l19-new-epochs](bugs/l19-new-epochs.md) | L19: a batch that is sent again in a new epoch is stored twice |
-| [bug-t3-undated-deadline](bugs/t3-undated-deadline.md) | T3: a deadline that was set without the store's time restarted at every takeover |
-| [bug-t6-ping-renews-a-connection](bugs/t6-ping-renews-a-connection.md) | T6: an ApiVersions request made an abandoned connection look new |
-| [bug-h1-large-batch](bugs/h1-large-batch.md) | H1: a partition stopped for good at a large batch |
-| [bug-h2-missed-assignment](bugs/h2-missed-assignment.md) | H2: an assignment that was sent once |
-| [bug-h3-librdkafka-offset-fetch](bugs/h3-librdkafka-offset-fetch.md) | H3: librdkafka holds partitions and never reads them |
-| [bug-h4-room-for-groups](bugs/h4-room-for-groups.md) | H4: throw-away groups keep an existing one from resuming |
-| [bug-h5-frozen-coordinator](bugs/h5-frozen-coordinator.md) | H5: one frozen coordinator idled a librdkafka group |
-| [bug-h6-joins-never-meet](bugs/h6-joins-never-meet.md) | H6: a classic rebalance never ends while coordinators freeze in turn |
-| [bug-h7-older-joins](bugs/h7-older-joins.md) | H7: a client with an old JoinGroup gets no generation |
-| [bug-h8-steered-for-ever](bugs/h8-steered-for-ever.md) | H8: a consumer was steered for ever to a node that no client can reach |
-| [bug-h9-throttled-flushes](bugs/h9-throttled-flushes.md) | H9: under a throttle appends collapsed, and returning groups fell further behind |
-| [bug-h10-many-seeks](bugs/h10-many-seeks.md) | H10: a seek by time in thousands of partitions was never answered whole |
-| [bug-h10-slow-reader](bugs/h10-slow-reader.md) | H10: a large event never reached a slow reader |
-| [bug-h11-unreadable-batches](bugs/h11-unreadable-batches.md) | H11: batches that only Go could decompress were acknowledged |
-| [bug-h12-true-gaps](bugs/h12-true-gaps.md) | H12: a true gap in sequences was retriable for ever |
-| [bug-h13-endless-searches](bugs/h13-endless-searches.md) | H13, H25: a search of the log never ended, and its batches held up all appends |
-| [bug-h14-frequent-deletions](bugs/h14-frequent-deletions.md) | H14: frequent DeleteRecords stopped a lane |
-| [bug-h15-no-packs](bugs/h15-no-packs.md) | H15: appends got no answer while no pack could be put |
-| [bug-h16-unreadable-objects](bugs/h16-unreadable-objects.md) | H16: one unreadable spill turned its producers away |
-| [bug-h17-one-node](bugs/h17-one-node.md) | H17: librdkafka that met a cluster of one node never learnt of the others |
-| [bug-h18-marooned](bugs/h18-marooned.md) | H18: a node that had lost the store and its peers kept its clients |
-| [bug-h19-half-working](bugs/h19-half-working.md) | H19: nodes that half work and say "ready" |
-| [bug-h19-owner-without-packs](bugs/h19-owner-without-packs.md) | H19: a node that alone was refused packs kept its readers |
-| [bug-h20-replaced-nodes](bugs/h20-replaced-nodes.md) | H20: some clients never resumed after all nodes were replaced |
-| [bug-h21-proxy-clock](bugs/h21-proxy-clock.md) | H21: behind a proxy with a fast clock, nodes never found each other |
-| [bug-h23-one-client-holds-all-memory](bugs/h23-one-client-holds-all-memory.md) | H23: one client held all the memory for requests |
-| [bug-h23-slow-clients-give-way](bugs/h23-slow-clients-give-way.md) | H23: requests waited for as long as slow clients took |
-| [bug-h24-lane-waits-for-group](bugs/h24-lane-waits-for-group.md) | H24: a busy group stops its lane's appends |
-| [bug-h25-old-readers](bugs/h25-old-readers.md) | H25: readers that never advanced stopped all other readers of old events |
-| [bug-h26-unseen-revocation](bugs/h26-unseen-revocation.md) | H26: a revocation of a partition that the member never heard of |
-| [bug-h27-java-outage](bugs/h27-java-outage.md) | H27: an outage makes Java throw from poll |
-| [bug-h28-static-restart](bugs/h28-static-restart.md) | H28: a static member that crashes between cooperative rounds |
-| [bug-h29-growth-in-rebalance](bugs/h29-growth-in-rebalance.md) | H29: librdkafka never rebalances again after its topic grew during a slow commit (narrowed) |
-| [bug-s1-replaced-password](bugs/s1-replaced-password.md) | S1: a replaced password still opened the console |
-| [bug-s2-stale-policy](bugs/s2-stale-policy.md) | S2: a node that was cut off served a deleted user |
-| [bug-s3-subjects-and-hosts](bugs/s3-subjects-and-hosts.md) | S3: one subject passed for another, and denials were ignored |
-| [bug-s4-offline-upgrade](bugs/s4-offline-upgrade.md) | S4: an upgrade with no node running left a secured cluster open |
-| [bug-s5-strangers](bugs/s5-strangers.md) | S5: silent connections to the peer ports broke the cluster up |
-| [bug-s6-guessing](bugs/s6-guessing.md) | S6: guesses had no brake, and a deleted administrator came back |
-| [bug-m1-seeks-and-listings](bugs/m1-seeks-and-listings.md) | M1: seeks by time, and listings of many topics, passed `--memory` |
-| [bug-m2-groups-memory](bugs/m2-groups-memory.md) | M2: groups take a node past its memory, and its successor too |
-| [bug-m3-index-roots](bugs/m3-index-roots.md) | M3: index roots are not bounded by `--memory` |
-| [bug-m4-fetch-sessions](bugs/m4-fetch-sessions.md) | M4: fetch sessions that shrank kept their memory |
-| [bug-m5-waking-memory](bugs/m5-waking-memory.md) | A node that wakes passed `--memory` |
-| [bug-p1-late-delivery](bugs/p1-late-delivery.md) | P1: live groups get events late after an outage of the store |
-| [bug-p2-needless-takeover](bugs/p2-needless-takeover.md) | P2: lanes changed hands after the store had been slow for all |
-| [bug-p3-three-seeds](bugs/p3-three-seeds.md) | P3: three seeds of the simulator |
-| [bug-c1-audit-starves-its-reader](bugs/c1-audit-starves-its-reader.md) | C1: an audit starved its reader |
-| [bug-c2-unvisited-after-a-hang-up](bugs/c2-unvisited-after-a-hang-up.md) | C2: a node took its own hang-up for a cut from clients |
-| [bug-c3-silent-seed](bugs/c3-silent-seed.md) | librdkafka's session, and a silent seed |
-| [bug-n3-queued-dials](bugs/n3-queued-dials.md) | N3: franz-go with short timeouts waited out a whole cut from clients (open) |
-| [bug-n4-transactions-first](bugs/n4-transactions-first.md) | N4: a new cluster refused transactions until its first topic was made |
-| [bug-n5-stopped-coordinator](bugs/n5-stopped-coordinator.md) | N5: a franz-go member gave up its session after one orderly stop |
-| [bug-n6-freed-sequence](bugs/n6-freed-sequence.md) | N6: franz-go freed a stored batch's sequence, and lost its next transaction |
-| [bug-abort-strands-a-batch](bugs/abort-strands-a-batch.md) | librdkafka's abort blocks |
-| [bug-aiokafka-sequence-gap](bugs/aiokafka-sequence-gap.md) | An aiokafka producer never recovered from an outage |
-| [bug-c-a-race-in-a-test-of-deputies](bugs/c-a-race-in-a-test-of-deputies.md) | A test of held requests raced with the router |
-| [bug-c-aiokafka-never-stops](bugs/c-aiokafka-never-stops.md) | aiokafka never stops if its coordinator has just died |
-| [bug-c-copies-of-producer-tables](bugs/c-copies-of-producer-tables.md) | Copies of producer tables took a small node past `--memory` |
-| [bug-c-failing-by-chance-counts](bugs/c-failing-by-chance-counts.md) | Failing by chance: the counts |
-| [bug-c-franz-go-refused-twice](bugs/c-franz-go-refused-twice.md) | A franz-go member gave up after one death |
-| [bug-c-hand-over-listed-as-lost](bugs/c-hand-over-listed-as-lost.md) | A hand-over to a node that had just woken was listed as "owner lost" |
-| [bug-c-kafka-go-without-a-leader](bugs/c-kafka-go-without-a-leader.md) | kafka-go failed events when a takeover took over 0.7 s |
-| [bug-c-kafkajs-commit-at-a-former-owner](bugs/c-kafkajs-commit-at-a-former-owner.md) | KafkaJS lost its commit to an owner that had just woken |
-| [bug-c-killed-while-asked](bugs/c-killed-while-asked.md) | A franz-go member gave up when its coordinator was killed during its OffsetFetch |
-| [bug-c-librdkafka-aborts](bugs/c-librdkafka-aborts.md) | librdkafka's producer aborts |
-| [bug-c-long-join](bugs/c-long-join.md) | franz-go gave up a join that had waited for over a session |
-| [bug-c-race-detector-crashes](bugs/c-race-detector-crashes.md) | The race detector crashed in a test that runs in virtual time |
-| [bug-c-rewritten-spill](bugs/c-rewritten-spill.md) | Retries timed out because their spill had just been rewritten |
-| [bug-c-sarama-out-of-retries](bugs/c-sarama-out-of-retries.md) | One death used up old Sarama's retries |
-| [bug-catalog-on-a-smaller-node](bugs/catalog-on-a-smaller-node.md) | A smaller node holds a catalog that it has no room for |
-| [bug-cut-coordinator](bugs/cut-coordinator.md) | librdkafka stays with a coordinator that only clients cannot reach |
-| [bug-dead-member-and-waits](bugs/dead-member-and-waits.md) | A dead member's partitions waited for a survivor that was settling |
-| [bug-fenced-in-doubt](bugs/fenced-in-doubt.md) | The fence left batches unanswered |
-| [bug-forgotten-member](bugs/forgotten-member.md) | A consumer waits for its own old session |
-| [bug-gap-after-an-abort](bugs/gap-after-an-abort.md) | librdkafka's sequences after an abort |
-| [bug-greedy-group](bugs/greedy-group.md) | One group's members keep new groups out |
-| [bug-hung-mount](bugs/hung-mount.md) | A mount that hangs could use up a node's threads |
-| [bug-idle-at-a-stop](bugs/idle-at-a-stop.md) | An idle producer sends into a node that is stopping |
-| [bug-kafkajs-unkeyed-duplicates](bugs/kafkajs-unkeyed-duplicates.md) | KafkaJS stores events with no key twice |
-| [bug-late-exit](bugs/late-exit.md) | A node took over 2 s to exit while the store was slow |
-| [bug-lingering-in-a-stall](bugs/lingering-in-a-stall.md) | Lingering repeats and reorders events if the store turns slow just as a node stops |
-| [bug-merged-pack-after-trim](bugs/merged-pack-after-trim.md) | A merged pack outlived its events |
-| [bug-old-clients-and-dead-coordinators](bugs/old-clients-and-dead-coordinators.md) | Old clients that give up when their coordinator dies |
-| [bug-p-promises-of-time](bugs/p-promises-of-time.md) | P1 to P3 and H22: promises of time that are still broken |
-| [bug-parts-after-the-raise](bugs/parts-after-the-raise.md) | A node of 0.1 that woke after the raise deleted parts of checkpoints |
-| [bug-reader-at-frozen](bugs/reader-at-frozen.md) | A librdkafka consumer waits for a node that froze in an outage |
-| [bug-slow-to-resume](bugs/slow-to-resume.md) | Clients that took over 45 s to resume after an outage |
-| [bug-stale-watermarks](bugs/stale-watermarks.md) | A librdkafka scan never ends |
-| [bug-start-on-a-slow-store](bugs/start-on-a-slow-store.md) | On a very slow store, a consumer cannot learn where to start |
-| [bug-steered-again](bugs/steered-again.md) | A consumer is steered again to a node that it cannot reach |
-| [bug-stray-keys](bugs/stray-keys.md) | A stray key stopped every takeover |
-| [bug-suspected](bugs/suspected.md) | What was suspected, and not shown |
-| [bug-t-transactions-and-compaction](bugs/t-transactions-and-compaction.md) | T1 to T8: holes in the designs of transactions and compaction |
-| [bug-verify-neighbour](bugs/verify-neighbour.md) | `verify` failed a sound cluster beside another |
-| [bug-wide-produce](bugs/wide-produce.md) | A Produce request of over 32,768 topics and partitions was never answered |
-
-## Checks and reviews of those fixes
-
-| | |
-|---|---|
-| [check-of-promises](check-of-promises.md) | Checking the promises |
-| [review-franz-go](reviews/franz-go.md) | An independent review of the fixes for N5 and N6 |
-| [review-of-aiokafka-and-transactions](reviews/aiokafka-and-transactions.md) | A review of two fixes for clients |
-| [review-of-answers](reviews/answers.md) | An independent review of the answers to appends |
-| [review-of-chance-failures](reviews/chance-failures.md) | An independent review of the fixes for failures by chance, and of five late fixes |
-| [review-of-clocks-and-lost-segments](reviews/clocks-and-lost-segments.md) | An independent review of the fixes for lost segments, clocks, emptied buckets, hung mounts and the raise |
-| [review-of-closing-idle-connections](reviews/closing-idle-connections.md) | An independent review of closing idle connections at a stop |
-| [review-of-damage](reviews/damage.md) | An independent review of the fixes for a damaged store |
-| [review-of-dates-and-members](reviews/dates-and-members.md) | An independent review of the fixes for late requests, late members and logins in doubt |
-| [review-of-expected-failures](reviews/expected-failures.md) | An independent review of new expected failures, mutants and two late fixes |
-| [review-of-franz-gos-epoch](reviews/franz-gos-epoch.md) | Review of the epoch by which old franz-go is known |
-| [review-of-greeters](reviews/greeters.md) | An independent review of the greeters in the store |
-| [review-of-groups](reviews/groups.md) | An independent review of the fixes to groups |
-| [review-of-holding](reviews/holding.md) | An independent review of holding batches until the hand-over |
-| [review-of-idle-checks](reviews/idle-checks.md) | An independent review of an idle lane's checks, and of KafkaJS's replies |
-| [review-of-kafka-pythons-pause](reviews/kafka-pythons-pause.md) | An independent review of kafka-python's pause, and of the proofs about late batches |
-| [review-of-killed-while-asked](reviews/killed-while-asked.md) | An independent review of killed-while-asked |
-| [review-of-last-mends](reviews/last-mends.md) | An independent review of the last mends, and of the documents |
-| [review-of-late-changes](reviews/late-changes.md) | An independent review of late changes |
-| [review-of-late-questions-and-stops](reviews/late-questions-and-stops.md) | An independent review of two small fixes |
-| [review-of-late-retries-and-stand-ins](reviews/late-retries-and-stand-ins.md) | A review of librdkafka's late retries, aborts and stand-ins |
-| [review-of-leaving-nodes](reviews/leaving-nodes.md) | An independent review: refused packs, a marooned majority, idle nodes and slow spells |
-| [review-of-librdkafka-waits](reviews/librdkafka-waits.md) | Review: the longer waits for librdkafka members |
-| [review-of-lingering](reviews/lingering.md) | An independent review of lingering, ties and the end that comes apart |
-| [review-of-lone-acks](reviews/lone-acks.md) | An independent review of librdkafka's lone acks |
-| [review-of-long-outages](reviews/long-outages.md) | An independent review: resuming after an outage, and the quota for refused packs |
-| [review-of-marked-slots](reviews/marked-slots.md) | An independent review of the keys that earlier builds pass over, and of aiokafka's stop |
-| [review-of-marks](reviews/marks.md) | An independent review of marked keys |
-| [review-of-merged-packs](reviews/merged-packs.md) | Review: a merged pack that is deleted at once |
-| [review-of-new-epochs](reviews/new-epochs.md) | An independent review of the new epoch after librdkafka's abort |
-| [review-of-old-franz-go-and-settling](reviews/old-franz-go-and-settling.md) | An independent review of old franz-go's traits, librdkafka's late retry, and the stored wait |
-| [review-of-one-leader-before-the-raise](reviews/one-leader-before-the-raise.md) | A review of KafkaJS's one leader before the raise |
-| [review-of-ordering](reviews/ordering.md) | An independent review of the fixes for L6 to L8 and L12 to L14 |
-| [review-of-plain](reviews/plain.md) | An independent review of the fixes for producers without idempotence |
-| [review-of-producer-table-copies](reviews/producer-table-copies.md) | An independent review of the fix for copies of producer tables |
-| [review-of-race-flags](reviews/race-flags.md) | An independent review of `scripts/race-flags`, and of two suspicions |
-| [review-of-refused-twice](reviews/refused-twice.md) | An independent review of `refused-twice`, and of the answer for a deleted topic |
-| [review-of-reviewers-mends](reviews/reviewers-mends.md) | An independent review of changes that nobody had tried to break |
-| [review-of-rewritten-spills](reviews/rewritten-spills.md) | An independent review of rewritten spills, and of three changes to tests |
-| [review-of-roots-and-room](reviews/roots-and-room.md) | An independent review of the fixes for memory |
-| [review-of-runs-and-wide-requests](reviews/runs-and-wide-requests.md) | An independent review of three fixes for producers |
-| [review-of-security](reviews/security.md) | An independent review of the fixes for S1 to S6, H1, H8, H9, H10 and H25 |
-| [review-of-shared-budgets](reviews/shared-budgets.md) | An independent review of the fixes to shared budgets |
-| [review-of-small-nodes](reviews/small-nodes.md) | An independent review of nodes that yield for lack of room, and of merges that are left out |
-| [review-of-stalls-and-laneless-nodes](reviews/stalls-and-laneless-nodes.md) | A review of an owner's doubt after a stall, and of larger nodes with no lane |
-| [review-of-stand-ins](reviews/stand-ins.md) | A review of the three stand-ins |
-| [review-of-stored-joins](reviews/stored-joins.md) | An independent review of stored joins and claims (H6, H26, H29, H3) |
-| [review-of-stranded-clients](reviews/stranded-clients.md) | An independent review of the fixes for stranded clients |
-| [review-of-the-replicas-clock](reviews/the-replicas-clock.md) | A review of the replicas' clock |
-| [review-of-the-round-s-last-changes](reviews/the-round-s-last-changes.md) | An independent review of the round's last changes |
-| [review-of-woken-feeds-and-small-nodes](reviews/woken-feeds-and-small-nodes.md) | Review of a woken owner's feed, and of nodes that are too small |
-| [review-plain](reviews/plain-first.md) | An independent review of the fixes for producers without idempotence |
-| [review-second-round](reviews/second-round.md) | An independent review of what the other reviews changed |
-| [review-slow-clients](reviews/slow-clients.md) | An independent review of hanging up on slow clients |
+| [virtual-time](virtual-time.md) | Whole nodes and franz-go run under `testing/synctest`. |
+| [gaps-in-the-checks](gaps-in-the-checks.md) | One fault run has every feature, a false "nothing more" counts as safety, and a late delivery needs a cause. |

@@ -1,0 +1,138 @@
+# Bugs
+
+Each says how the bug showed, its cause, its fix, its test and what the fix cost. The letters are from an independent review: L is lost data or a wrong answer,
+T transactions, H a hang, S security, M memory, P a promise of time, and C a test that failed by chance.
+
+| | |
+|---|---|
+| [l1-false-acks](l1-false-acks.md) | L1: franz-go gave a stored batch's sequence to another |
+| [l2-used-sequences](l2-used-sequences.md) | L2: a new batch with a used sequence was called a duplicate |
+| [l3-acks-without-offsets](l3-acks-without-offsets.md) | L3: a member denied a stored batch, and librdkafka reported offset -1 |
+| [l4-retry-after-recompression](l4-retry-after-recompression.md) | L4: a stored batch's retry was refused after `compression.type` changed |
+| [l5-answers-in-place-of-the-store](l5-answers-in-place-of-the-store.md) | L5: any HTTP 200 counted as the store's word |
+| [l6-frozen-deletion](l6-frozen-deletion.md) | L6: a deletion that waited in a frozen node removed later events |
+| [l7-late-changes](l7-late-changes.md) | L7: a deletion or a setting took effect late, with no pause |
+| [l8-order-on-a-connection](l8-order-on-a-connection.md) | L8: one connection's requests took effect out of order |
+| [l9-kafkajs-one-leader](l9-kafkajs-one-leader.md) | KafkaJS reported success for events that were not stored |
+| [l10-past-a-refusal](l10-past-a-refusal.md) | A batch was stored past a refused one of its connection |
+| [l11-late-batches](l11-late-batches.md) | A late batch is stored behind a later one |
+| [l12-commit-under-a-deleted-topic](l12-commit-under-a-deleted-topic.md) | L12: an acknowledged commit was filed under a deleted topic |
+| [l13-revoked-while-asking](l13-revoked-while-asking.md) | L13: librdkafka fetched a partition that it had given up |
+| [l14-member-behind](l14-member-behind.md) | L14: a member denied an event over 600 ms after another node had served it |
+| [l14-woken-owner](l14-woken-owner.md) | L14: a former owner that woke said that there was nothing more |
+| [l14-woken-owners-echo](l14-woken-owners-echo.md) | L14: a former owner that woke vouched for its members' replicas |
+| [l15-store-clock](l15-store-clock.md) | L15: a wrong `Date` expired events and commits |
+| [l16-lost-checkpoints](l16-lost-checkpoints.md) | L16: a lane that had lost its checkpoints started again at offset 0 |
+| [l17-lost-segments](l17-lost-segments.md) | L17: the offsets of lost segments went to other events |
+| [l18-emptied-bucket](l18-emptied-bucket.md) | L18: a new cluster took over what the old one's node wrote last |
+| [l19-new-epochs](l19-new-epochs.md) | L19: a batch that is sent again in a new epoch is stored twice |
+| [t3-undated-deadline](t3-undated-deadline.md) | T3: a deadline that was set without the store's time restarted at every takeover |
+| [t6-ping-renews-a-connection](t6-ping-renews-a-connection.md) | T6: an ApiVersions request made an abandoned connection look new |
+| [h1-large-batch](h1-large-batch.md) | H1: a partition stopped for good at a large batch |
+| [h2-missed-assignment](h2-missed-assignment.md) | H2: an assignment that was sent once |
+| [h3-librdkafka-offset-fetch](h3-librdkafka-offset-fetch.md) | H3: librdkafka holds partitions and never reads them |
+| [h4-room-for-groups](h4-room-for-groups.md) | H4: throw-away groups keep an existing one from resuming |
+| [h5-frozen-coordinator](h5-frozen-coordinator.md) | H5: one frozen coordinator idled a librdkafka group |
+| [h6-joins-never-meet](h6-joins-never-meet.md) | H6: a classic rebalance never ends while coordinators freeze in turn |
+| [h7-older-joins](h7-older-joins.md) | H7: a client with an old JoinGroup gets no generation |
+| [h8-steered-for-ever](h8-steered-for-ever.md) | H8: a consumer was steered for ever to a node that no client can reach |
+| [h9-throttled-flushes](h9-throttled-flushes.md) | H9: under a throttle appends collapsed, and returning groups fell further behind |
+| [h10-many-seeks](h10-many-seeks.md) | H10: a seek by time in thousands of partitions was never answered whole |
+| [h10-slow-reader](h10-slow-reader.md) | H10: a large event never reached a slow reader |
+| [h11-unreadable-batches](h11-unreadable-batches.md) | H11: batches that only Go could decompress were acknowledged |
+| [h12-true-gaps](h12-true-gaps.md) | H12: a true gap in sequences was retriable for ever |
+| [h13-endless-searches](h13-endless-searches.md) | H13, H25: a search of the log never ended, and its batches held up all appends |
+| [h14-frequent-deletions](h14-frequent-deletions.md) | H14: frequent DeleteRecords stopped a lane |
+| [h15-no-packs](h15-no-packs.md) | H15: appends got no answer while no pack could be put |
+| [h16-unreadable-objects](h16-unreadable-objects.md) | H16: one unreadable spill turned its producers away |
+| [h17-one-node](h17-one-node.md) | H17: librdkafka that met a cluster of one node never learnt of the others |
+| [h18-marooned](h18-marooned.md) | H18: a node that had lost the store and its peers kept its clients |
+| [h19-half-working](h19-half-working.md) | H19: nodes that half work and say "ready" |
+| [h19-owner-without-packs](h19-owner-without-packs.md) | H19: a node that alone was refused packs kept its readers |
+| [h20-replaced-nodes](h20-replaced-nodes.md) | H20: some clients never resumed after all nodes were replaced |
+| [h21-proxy-clock](h21-proxy-clock.md) | H21: behind a proxy with a fast clock, nodes never found each other |
+| [h23-one-client-holds-all-memory](h23-one-client-holds-all-memory.md) | H23: one client held all the memory for requests |
+| [h23-slow-clients-give-way](h23-slow-clients-give-way.md) | H23: requests waited for as long as slow clients took |
+| [h24-lane-waits-for-group](h24-lane-waits-for-group.md) | H24: a busy group stops its lane's appends |
+| [h25-old-readers](h25-old-readers.md) | H25: readers that never advanced stopped all other readers of old events |
+| [h26-unseen-revocation](h26-unseen-revocation.md) | H26: a revocation of a partition that the member never heard of |
+| [h27-java-outage](h27-java-outage.md) | H27: an outage makes Java throw from poll |
+| [h28-static-restart](h28-static-restart.md) | H28: a static member that crashes between cooperative rounds |
+| [h29-growth-in-rebalance](h29-growth-in-rebalance.md) | H29: librdkafka never rebalances again after its topic grew during a slow commit (narrowed) |
+| [s1-replaced-password](s1-replaced-password.md) | S1: a replaced password still opened the console |
+| [s2-stale-policy](s2-stale-policy.md) | S2: a node that was cut off served a deleted user |
+| [s3-subjects-and-hosts](s3-subjects-and-hosts.md) | S3: one subject passed for another, and denials were ignored |
+| [s4-offline-upgrade](s4-offline-upgrade.md) | S4: an upgrade with no node running left a secured cluster open |
+| [s5-strangers](s5-strangers.md) | S5: silent connections to the peer ports broke the cluster up |
+| [s6-guessing](s6-guessing.md) | S6: guesses had no brake, and a deleted administrator came back |
+| [m1-seeks-and-listings](m1-seeks-and-listings.md) | M1: seeks by time, and listings of many topics, passed `--memory` |
+| [m2-groups-memory](m2-groups-memory.md) | M2: groups take a node past its memory, and its successor too |
+| [m3-index-roots](m3-index-roots.md) | M3: index roots are not bounded by `--memory` |
+| [m4-fetch-sessions](m4-fetch-sessions.md) | M4: fetch sessions that shrank kept their memory |
+| [m5-waking-memory](m5-waking-memory.md) | A node that wakes passed `--memory` |
+| [p1-late-delivery](p1-late-delivery.md) | P1: live groups get events late after an outage of the store |
+| [p2-needless-takeover](p2-needless-takeover.md) | P2: lanes changed hands after the store had been slow for all |
+| [p3-three-seeds](p3-three-seeds.md) | P3: three seeds of the simulator |
+| [c1-audit-starves-its-reader](c1-audit-starves-its-reader.md) | C1: an audit starved its reader |
+| [c2-unvisited-after-a-hang-up](c2-unvisited-after-a-hang-up.md) | C2: a node took its own hang-up for a cut from clients |
+| [c3-silent-seed](c3-silent-seed.md) | librdkafka's session, and a silent seed |
+| [n3-queued-dials](n3-queued-dials.md) | N3: franz-go with short timeouts waited out a whole cut from clients (open) |
+| [n4-transactions-first](n4-transactions-first.md) | N4: a new cluster refused transactions until its first topic was made |
+| [n5-stopped-coordinator](n5-stopped-coordinator.md) | N5: a franz-go member gave up its session after one orderly stop |
+| [n6-freed-sequence](n6-freed-sequence.md) | N6: franz-go freed a stored batch's sequence, and lost its next transaction |
+| [abort-strands-a-batch](abort-strands-a-batch.md) | librdkafka's abort blocks |
+| [aiokafka-sequence-gap](aiokafka-sequence-gap.md) | An aiokafka producer never recovered from an outage |
+| [c-a-race-in-a-test-of-deputies](c-a-race-in-a-test-of-deputies.md) | A test of held requests raced with the router |
+| [c-aiokafka-never-stops](c-aiokafka-never-stops.md) | aiokafka never stops if its coordinator has just died |
+| [c-copies-of-producer-tables](c-copies-of-producer-tables.md) | Copies of producer tables took a small node past `--memory` |
+| [c-failing-by-chance-counts](c-failing-by-chance-counts.md) | Failing by chance: the counts |
+| [c-franz-go-refused-twice](c-franz-go-refused-twice.md) | A franz-go member gave up after one death |
+| [c-hand-over-listed-as-lost](c-hand-over-listed-as-lost.md) | A hand-over to a node that had just woken was listed as "owner lost" |
+| [c-kafka-go-without-a-leader](c-kafka-go-without-a-leader.md) | kafka-go failed events when a takeover took over 0.7 s |
+| [c-kafkajs-commit-at-a-former-owner](c-kafkajs-commit-at-a-former-owner.md) | KafkaJS lost its commit to an owner that had just woken |
+| [c-killed-while-asked](c-killed-while-asked.md) | A franz-go member gave up when its coordinator was killed during its OffsetFetch |
+| [c-librdkafka-aborts](c-librdkafka-aborts.md) | librdkafka's producer aborts |
+| [c-long-join](c-long-join.md) | franz-go gave up a join that had waited for over a session |
+| [c-race-detector-crashes](c-race-detector-crashes.md) | The race detector crashed in a test that runs in virtual time |
+| [c-rewritten-spill](c-rewritten-spill.md) | Retries timed out because their spill had just been rewritten |
+| [c-sarama-out-of-retries](c-sarama-out-of-retries.md) | One death used up old Sarama's retries |
+| [catalog-on-a-smaller-node](catalog-on-a-smaller-node.md) | A smaller node holds a catalog that it has no room for |
+| [cut-coordinator](cut-coordinator.md) | librdkafka stays with a coordinator that only clients cannot reach |
+| [dead-member-and-waits](dead-member-and-waits.md) | A dead member's partitions waited for a survivor that was settling |
+| [fenced-in-doubt](fenced-in-doubt.md) | The fence left batches unanswered |
+| [forgotten-member](forgotten-member.md) | A consumer waits for its own old session |
+| [gap-after-an-abort](gap-after-an-abort.md) | librdkafka's sequences after an abort |
+| [greedy-group](greedy-group.md) | One group's members keep new groups out |
+| [hung-mount](hung-mount.md) | A mount that hangs could use up a node's threads |
+| [idle-at-a-stop](idle-at-a-stop.md) | An idle producer sends into a node that is stopping |
+| [kafkajs-unkeyed-duplicates](kafkajs-unkeyed-duplicates.md) | KafkaJS stores events with no key twice |
+| [late-exit](late-exit.md) | A node took over 2 s to exit while the store was slow |
+| [lingering-in-a-stall](lingering-in-a-stall.md) | Lingering repeats and reorders events if the store turns slow just as a node stops |
+| [merged-pack-after-trim](merged-pack-after-trim.md) | A merged pack outlived its events |
+| [old-clients-and-dead-coordinators](old-clients-and-dead-coordinators.md) | Old clients that give up when their coordinator dies |
+| [p-promises-of-time](p-promises-of-time.md) | P1 to P3 and H22: promises of time that are still broken |
+| [parts-after-the-raise](parts-after-the-raise.md) | A node of 0.1 that woke after the raise deleted parts of checkpoints |
+| [reader-at-frozen](reader-at-frozen.md) | A librdkafka consumer waits for a node that froze in an outage |
+| [slow-to-resume](slow-to-resume.md) | Clients that took over 45 s to resume after an outage |
+| [stale-watermarks](stale-watermarks.md) | A librdkafka scan never ends |
+| [start-on-a-slow-store](start-on-a-slow-store.md) | On a very slow store, a consumer cannot learn where to start |
+| [steered-again](steered-again.md) | A consumer is steered again to a node that it cannot reach |
+| [stray-keys](stray-keys.md) | A stray key stopped every takeover |
+| [suspected](suspected.md) | What was suspected, and not shown |
+| [t-transactions-and-compaction](t-transactions-and-compaction.md) | T1 to T8: holes in the designs of transactions and compaction |
+| [verify-neighbour](verify-neighbour.md) | `verify` failed a sound cluster beside another |
+| [wide-produce](wide-produce.md) | A Produce request of over 32,768 topics and partitions was never answered |
+| [unsafe-stores](unsafe-stores.md) | Nodes accepted stores whose put-if-absent is not atomic |
+| [lifecycle-rules](lifecycle-rules.md) | Nothing objected to a rule that would expire the log |
+| [early-end-txn](early-end-txn.md) | EndTxn was answered before its markers were stored |
+| [woken-reads](woken-reads.md) | A node that woke served a deleted key |
+| [cleaned-batch-size](cleaned-batch-size.md) | Cleaning made batches that consumers could not read |
+| [unknown-releases](unknown-releases.md) | Protections ended at untried releases; clients that hide their names fail on Kafka too |
+| [produce-account](produce-account.md) | `produce` dropped lines, and blamed the wrong one |
+| [positions-out-of-range](positions-out-of-range.md) | Commands took offsets and times that a partition does not have |
+| [status-by-metadata](status-by-metadata.md) | `status` hid lanes that had no owner |
+| [lag-of-live-groups](lag-of-live-groups.md) | Abandoned groups hid a live group's lag |
+| [zstd-window](zstd-window.md) | zstd was limited by its stated window |
+| [group-refusals](group-refusals.md) | LeaveGroup for KIP-848 groups, and a commit's metadata in characters |
+| [refused-release-spins](refused-release-spins.md) | A release that the lane refused was repeated without pause |
+| [behind-a-heartbeat](behind-a-heartbeat.md) | franz-go reads late while its heartbeats are held |

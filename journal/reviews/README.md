@@ -1,0 +1,63 @@
+# Checks and reviews of fixes
+
+| | |
+|---|---|
+| [check-of-promises](../check-of-promises.md) | Checking the promises |
+| [franz-go](franz-go.md) | An independent review of the fixes for N5 and N6 |
+| [aiokafka-and-transactions](aiokafka-and-transactions.md) | A review of two fixes for clients |
+| [answers](answers.md) | An independent review of the answers to appends |
+| [chance-failures](chance-failures.md) | An independent review of the fixes for failures by chance, and of five late fixes |
+| [clocks-and-lost-segments](clocks-and-lost-segments.md) | An independent review of the fixes for lost segments, clocks, emptied buckets, hung mounts and the raise |
+| [closing-idle-connections](closing-idle-connections.md) | An independent review of closing idle connections at a stop |
+| [damage](damage.md) | An independent review of the fixes for a damaged store |
+| [dates-and-members](dates-and-members.md) | An independent review of the fixes for late requests, late members and logins in doubt |
+| [expected-failures](expected-failures.md) | An independent review of new expected failures, mutants and two late fixes |
+| [franz-gos-epoch](franz-gos-epoch.md) | Review of the epoch by which old franz-go is known |
+| [greeters](greeters.md) | An independent review of the greeters in the store |
+| [groups](groups.md) | An independent review of the fixes to groups |
+| [holding](holding.md) | An independent review of holding batches until the hand-over |
+| [idle-checks](idle-checks.md) | An independent review of an idle lane's checks, and of KafkaJS's replies |
+| [kafka-pythons-pause](kafka-pythons-pause.md) | An independent review of kafka-python's pause, and of the proofs about late batches |
+| [killed-while-asked](killed-while-asked.md) | An independent review of killed-while-asked |
+| [last-mends](last-mends.md) | An independent review of the last mends, and of the documents |
+| [late-changes](late-changes.md) | An independent review of late changes |
+| [late-questions-and-stops](late-questions-and-stops.md) | An independent review of two small fixes |
+| [late-retries-and-stand-ins](late-retries-and-stand-ins.md) | A review of librdkafka's late retries, aborts and stand-ins |
+| [leaving-nodes](leaving-nodes.md) | An independent review: refused packs, a marooned majority, idle nodes and slow spells |
+| [librdkafka-waits](librdkafka-waits.md) | Review: the longer waits for librdkafka members |
+| [lingering](lingering.md) | An independent review of lingering, ties and the end that comes apart |
+| [lone-acks](lone-acks.md) | An independent review of librdkafka's lone acks |
+| [long-outages](long-outages.md) | An independent review: resuming after an outage, and the quota for refused packs |
+| [marked-slots](marked-slots.md) | An independent review of the keys that earlier builds pass over, and of aiokafka's stop |
+| [marks](marks.md) | An independent review of marked keys |
+| [merged-packs](merged-packs.md) | Review: a merged pack that is deleted at once |
+| [new-epochs](new-epochs.md) | An independent review of the new epoch after librdkafka's abort |
+| [old-franz-go-and-settling](old-franz-go-and-settling.md) | An independent review of old franz-go's traits, librdkafka's late retry, and the stored wait |
+| [one-leader-before-the-raise](one-leader-before-the-raise.md) | A review of KafkaJS's one leader before the raise |
+| [ordering](ordering.md) | An independent review of the fixes for L6 to L8 and L12 to L14 |
+| [plain](plain.md) | An independent review of the fixes for producers without idempotence |
+| [producer-table-copies](producer-table-copies.md) | An independent review of the fix for copies of producer tables |
+| [race-flags](race-flags.md) | An independent review of `scripts/race-flags`, and of two suspicions |
+| [refused-twice](refused-twice.md) | An independent review of `refused-twice`, and of the answer for a deleted topic |
+| [reviewers-mends](reviewers-mends.md) | An independent review of changes that nobody had tried to break |
+| [rewritten-spills](rewritten-spills.md) | An independent review of rewritten spills, and of three changes to tests |
+| [roots-and-room](roots-and-room.md) | An independent review of the fixes for memory |
+| [runs-and-wide-requests](runs-and-wide-requests.md) | An independent review of three fixes for producers |
+| [security](security.md) | An independent review of the fixes for S1 to S6, H1, H8, H9, H10 and H25 |
+| [shared-budgets](shared-budgets.md) | An independent review of the fixes to shared budgets |
+| [small-nodes](small-nodes.md) | An independent review of nodes that yield for lack of room, and of merges that are left out |
+| [stalls-and-laneless-nodes](stalls-and-laneless-nodes.md) | A review of an owner's doubt after a stall, and of larger nodes with no lane |
+| [stand-ins](stand-ins.md) | A review of the three stand-ins |
+| [stored-joins](stored-joins.md) | An independent review of stored joins and claims (H6, H26, H29, H3) |
+| [stranded-clients](stranded-clients.md) | An independent review of the fixes for stranded clients |
+| [the-replicas-clock](the-replicas-clock.md) | A review of the replicas' clock |
+| [the-round-s-last-changes](the-round-s-last-changes.md) | An independent review of the round's last changes |
+| [woken-feeds-and-small-nodes](woken-feeds-and-small-nodes.md) | Review of a woken owner's feed, and of nodes that are too small |
+| [plain](plain-first.md) | An independent review of the fixes for producers without idempotence |
+| [second-round](second-round.md) | An independent review of what the other reviews changed |
+| [slow-clients](slow-clients.md) | An independent review of hanging up on slow clients |
+| [unsafe-stores-again](unsafe-stores-again.md) | The races of puts, the dialler, the mesh and admission |
+| [failed-and-outdated-reads](failed-and-outdated-reads.md) | The fixes for unserved spills, early commits, woken reads and cleaned batches |
+| [commands-and-settings](commands-and-settings.md) | `produce`, `consume`, text decoding and topic settings |
+| [the-split-front](the-split-front.md) | Whether the split front behaves as before, and the raise with no node running |
+| [changed-fault-tests](changed-fault-tests.md) | Whether the changed fault tests are as strict, and how near they come to failing by chance |
