@@ -11,6 +11,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -18,6 +19,7 @@ import (
 	"driftlog/internal/store"
 	"driftlog/internal/store/race"
 	"driftlog/internal/store/s3"
+	"driftlog/internal/timing"
 )
 
 const (
@@ -219,8 +221,13 @@ func (w *witness) List(ctx context.Context, prefix, after string, limit int) ([]
 	return objects, w.watch(err)
 }
 
+// Delete is the last step, and is retried only briefly, since a node is waiting to start.
 func (w *witness) Delete(ctx context.Context, keys []string) error {
-	return w.watch(w.Bucket.Delete(ctx, keys))
+	err := w.watch(w.Bucket.Delete(ctx, keys))
+	if err != nil {
+		time.AfterFunc(timing.Brief, func() { w.stop(err) })
+	}
+	return err
 }
 
 func (w *witness) watch(err error) error {

@@ -49,8 +49,9 @@ func (neverDeletes) Delete(context.Context, []string) error { return errors.New(
 
 func TestDeletesThatFailKeepNoNodeFromStarting(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		if err := driver.Prove(t.Context(), neverDeletes{driver.NewMemory()}); err != nil {
-			t.Error(err)
+		began := time.Now()
+		if err := driver.Prove(t.Context(), neverDeletes{driver.NewMemory()}); err != nil || time.Since(began) > time.Second {
+			t.Errorf("after %v the proof gave %v", time.Since(began), err)
 		}
 	})
 }
