@@ -136,3 +136,5 @@ T transactions, H a hang, S security, M memory, P a promise of time, and C a tes
 | [group-refusals](group-refusals.md) | LeaveGroup for KIP-848 groups, and a commit's metadata in characters |
 | [refused-release-spins](refused-release-spins.md) | A release that the lane refused was repeated without pause |
 | [behind-a-heartbeat](behind-a-heartbeat.md) | franz-go reads late while its heartbeats are held |
+| [held-for-an-owner](held-for-an-owner.md) | Fetches wait behind lookups that are held for an owner |
+| [slow-start-without-deletes](slow-start-without-deletes.md) | A member took 14 s to join again after all nodes were replaced |

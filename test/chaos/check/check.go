@@ -161,10 +161,12 @@ func (c *checker) takeNews(e history.Entry) {
 	case history.Healed, history.Starved:
 		c.conditions.take(e)
 	case history.TookOver:
+		c.deliveries.newOwnersAt = append(c.deliveries.newOwnersAt, e.At)
 		if c.report.Takeovers += e.Value; c.loaded {
 			c.kept(NoRebalance) // a takeover is what puts it to the test, and a rebalance is judged when it comes
 		}
 	case history.Moved:
+		c.deliveries.newOwnersAt = append(c.deliveries.newOwnersAt, e.At)
 		c.report.Moves += e.Value
 		c.met(PartitionsMove, true)
 	case history.Shaped:

@@ -21,6 +21,8 @@ type deliveries struct {
 	lives map[string]span
 	// waits are the consumers' long fetches, and keptWaiting their long requests of any kind.
 	waits, keptWaiting []history.Entry
+	// newOwnersAt has each takeover and move.
+	newOwnersAt []time.Duration
 	// These are by group: when a member lost its session, and each time from such a loss to the next assignment.
 	lostAt  map[string]time.Duration
 	rejoins map[string][]span

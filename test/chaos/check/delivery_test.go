@@ -133,3 +133,27 @@ func TestOnlyFranzGoIsExpectedToBeLateBehindAHeartbeatThatAFaultHolds(t *testing
 		}
 	}
 }
+
+func TestALookupExplainsADelayOnlyBrieflyAndAtAChangeOfOwner(t *testing.T) {
+	for name, c := range map[string]struct {
+		request         string
+		takenAt, readAt float64
+		expected        bool
+	}{
+		"its lane was changing hands":    {"OffsetForLeaderEpoch", 3, 4.95, true},
+		"that was long before":           {"OffsetForLeaderEpoch", 1, 4.95, false},
+		"that was long after":            {"OffsetForLeaderEpoch", 9, 4.95, false},
+		"it is a fetch that is held":     {"Fetch", 3, 4.95, false},
+		"it is held for several seconds": {"Metadata", 3, 6.5, false},
+	} {
+		h := soundStory()
+		h.deliversLate()
+		h["read b c"].At = s(c.readAt)
+		h.add(history.Entry{Kind: history.TookOver, At: s(c.takenAt), Node: "n3", Value: 1},
+			history.Entry{Kind: history.KeptWaiting, Asked: s(2.5), At: s(c.readAt - 0.1), Client: "member", Node: "n3", Text: c.request})
+		report := h.judge(t)
+		if named := report.Promises[DeliveredInTime].Breaches[heldForAnOwner] != nil; named != c.expected || failsFor(report, DeliveredInTime) == c.expected {
+			t.Errorf("%s, and yet:\n%s", name, text(report))
+		}
+	}
+}

@@ -18,6 +18,8 @@ const (
 	maxCatchUp = 10 * time.Second
 	// yieldBound is how long a node that is slow, cut off or dead may keep its work.
 	yieldBound = 10 * time.Second
+	// maxHold is how much of a lookup's wait is put down to a change of owner.
+	maxHold = time.Second
 )
 
 // setbacks are in order, and do not overlap.
@@ -52,7 +54,12 @@ type explanation struct {
 
 func (c *checker) explanationsFor(group string) []explanation {
 	causes := slices.Concat(c.waitsOnFaultyNodes(group), c.conditions.setbacksOfAll(), c.deliveries.rejoins[group])
-	return []explanation{{lateDelivery, withCatchUp(causes)}, {behindAHeartbeat, withCatchUp(causes, c.heldHeartbeats(group))}}
+	heartbeats := c.heldHeartbeats(group)
+	return []explanation{
+		{lateDelivery, withCatchUp(causes)},
+		{behindAHeartbeat, withCatchUp(causes, heartbeats)},
+		{heldForAnOwner, withCatchUp(causes, heartbeats, c.heldLookups(group))},
+	}
 }
 
 // lateBy names the first bug but for which a delivery would have been on time. If there is none, it says how much time is unexplained.
@@ -101,6 +108,18 @@ func (c *checker) heldHeartbeats(group string) (waits []span) {
 			slices.Contains([]string{"Heartbeat", "ConsumerGroupHeartbeat", "OffsetCommit"}, e.Text) &&
 			c.conditions.any(span{wait.from - recovery, wait.to}, stopsWrites) {
 			waits = append(waits, wait)
+		}
+	}
+	return waits
+}
+
+// heldLookups has the times for which a member waited to learn where or what to read, while a lane or a partition changed hands.
+func (c *checker) heldLookups(group string) (waits []span) {
+	for _, e := range c.deliveries.keptWaiting {
+		near := func(at time.Duration) bool { return e.Asked-maxHold <= at && at <= e.At+recovery }
+		if c.deliveries.groupOf[e.Client] == group && slices.ContainsFunc(c.deliveries.newOwnersAt, near) &&
+			slices.Contains([]string{"Metadata", "FindCoordinator", "OffsetForLeaderEpoch"}, e.Text) {
+			waits = append(waits, span{e.Asked, min(e.At, e.Asked+maxHold)})
 		}
 	}
 	return waits

@@ -1,0 +1,15 @@
+# Fetches wait behind lookups that are held for an owner
+
+**This bug is open, as `held-for-an-owner`.** Like [behind-a-heartbeat](behind-a-heartbeat.md), it was hidden while `late-delivery` excused every delay.
+
+**How it showed.** [An independent review](../reviews/changed-fault-tests.md) found delays of 1.2 to 1.8 s with this cause in two histories, and one of 2.58 s on shared cores.
+Then a run of seed 275936127 on eight cores had one of 2.04 s. A one-way cut had moved two lanes and 79 partitions. Two sound nodes each held a member's OffsetForLeaderEpoch
+until its timeout of 0.75 s. We take the rest of the delay to be franz-go's wait before it asks again.
+
+| option | |
+|---|---|
+| Answer at once that there is no owner. | Not tried. The hold is there because clients back off for longer after that answer than a takeover lasts. |
+| Give clients no leader epochs, so that they never ask. | That needs brokers whose addresses outlast their nodes. |
+| **List it by itself.** | Chosen. Only a lookup's first second counts, and only if a takeover or a move came from 1 s before it to 3 s after. |
+
+The check is still far narrower than at 7108f58, where any delay was expected.
