@@ -15,6 +15,10 @@ func (h story) deliversLate() {
 	h.add(history.Entry{Kind: history.Sampled, At: s(15), Node: "n3", Code: http.StatusOK})
 }
 
+func (h story) changesOwnersAt(seconds float64) {
+	h["moved"].At, h["takeover"].At = s(seconds), s(seconds)
+}
+
 func TestALiveGroupsLateEventIsExcusedOnlyByThePromisesConditions(t *testing.T) {
 	fault := func(node string, effect history.Effect) history.Entry {
 		return history.Entry{Kind: history.Fault, Asked: s(2.01), At: s(2.01), ID: 3, Node: node, Effect: effect}
@@ -99,6 +103,7 @@ func TestALateDeliveryIsExpectedOnlyAsFarAsAKnownCauseExplainsIt(t *testing.T) {
 	} {
 		h := soundStory()
 		h.deliversLate()
+		h.changesOwnersAt(9)
 		h.add(c.meanwhile...)
 		if report := h.judge(t); !slices.Contains(report.Broken(), DeliveredInTime) || failsFor(report, DeliveredInTime) == c.expected {
 			t.Errorf("%s, and yet:\n%s", name, text(report))
@@ -149,8 +154,8 @@ func TestALookupExplainsADelayOnlyBrieflyAndAtAChangeOfOwner(t *testing.T) {
 		h := soundStory()
 		h.deliversLate()
 		h["read b c"].At = s(c.readAt)
-		h.add(history.Entry{Kind: history.TookOver, At: s(c.takenAt), Node: "n3", Value: 1},
-			history.Entry{Kind: history.KeptWaiting, Asked: s(2.5), At: s(c.readAt - 0.1), Client: "member", Node: "n3", Text: c.request})
+		h.changesOwnersAt(c.takenAt)
+		h.add(history.Entry{Kind: history.KeptWaiting, Asked: s(2.5), At: s(c.readAt - 0.1), Client: "member", Node: "n3", Text: c.request})
 		report := h.judge(t)
 		if named := report.Promises[DeliveredInTime].Breaches[heldForAnOwner] != nil; named != c.expected || failsFor(report, DeliveredInTime) == c.expected {
 			t.Errorf("%s, and yet:\n%s", name, text(report))
