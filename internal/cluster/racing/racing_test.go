@@ -309,3 +309,17 @@ func TestAStoreThatTakesOnlySmallBurstsGetsTheRightVerdict(t *testing.T) {
 		})
 	}
 }
+
+func TestAStoreThatTurnsUnsafeJustAfterAFirstPassIsCondemnedWithinAMinute(t *testing.T) {
+	for _, nodes := range []int{1, 2} {
+		inCluster(t, func(t *testing.T, c *testCluster) {
+			lockless := new(atomic.Bool)
+			for i := range nodes {
+				c.start(0, &testNode{gateway: gateway{lockless: lockless}})
+				c.want(2*time.Second, i+1, 0)
+			}
+			lockless.Store(true)
+			c.want(time.Minute, nodes, nodes)
+		})
+	}
+}
