@@ -61,3 +61,4 @@
 | [commands-and-settings](commands-and-settings.md) | `produce`, `consume`, text decoding and topic settings |
 | [the-split-front](the-split-front.md) | Whether the split front behaves as before, and the raise with no node running |
 | [changed-fault-tests](changed-fault-tests.md) | Whether the changed fault tests are as strict, and how near they come to failing by chance |
+| [held-lookups](held-lookups.md) | The excuse for held lookups, swept spills, the second race, and a start while deletes fail |
