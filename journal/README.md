@@ -102,6 +102,7 @@ One file for each decision: the problem, the options with their figures, what fa
 | [node-only-wires](node-only-wires.md) | `node` went from 4,600 lines to 1,900, and serves no request itself. |
 | [admission-apart](admission-apart.md) | The gate, the allowances and the throttle time are a pure package. |
 | [one-mesh](one-mesh.md) | The peer protocols share their framing and their connections' lives, and keep their bytes. |
+| [after-the-restructuring](after-the-restructuring.md) | Speed and the independent check, against 7108f58. |
 
 ## Checking and measuring
 

@@ -66,6 +66,9 @@ It runs the mutants of the files that differ from the upstream branch. A change 
 Splitting two targets into four costs `.ci/run` a little. A model of its scheduler, with estimated lengths that varied by a fifth, gave 31.6 minutes for the old list,
 32.1 for the new one with the longest first, and 31.9 for the best order that a search found with the same cores, which is the one in use. The cores are nearly always taken, so no order gains much.
 
+A real run with `chaos-all-features` too took 36:39. In it `make test` took 2:09 on four cores, `race` 8:32 on eight, and on twelve `test-e2e` 3:45, `race-e2e` 3:56, `sim` 10:25 and `mutants` 10:47.
+With those lengths the best order found would save 1:40.
+
 ## Mutants
 
 Mutants ran one at a time, and each built and ran all the unit tests of seven packages, of which two take 20 s on one core. The verdict needs only one test that fails.

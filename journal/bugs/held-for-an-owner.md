@@ -10,6 +10,6 @@ until its timeout of 0.75 s. We take the rest of the delay to be franz-go's wait
 |---|---|
 | Answer at once that there is no owner. | Not tried. The hold is there because clients back off for longer after that answer than a takeover lasts. |
 | Give clients no leader epochs, so that they never ask. | That needs brokers whose addresses outlast their nodes. |
-| **List it by itself.** | Chosen. Only a lookup's first second counts, and only if a takeover or a move came from 1 s before it to 3 s after. |
+| **List it by itself.** | Chosen. A lookup's first second counts, with as long again to catch up, but only if a takeover or a move came from 1 s before it to 3 s after. |
 
-The check is still far narrower than at 7108f58, where any delay was expected.
+The check is still far narrower than at 7108f58, where any delay was expected. [A review](../reviews/held-lookups.md) found it wider than its evidence: a change of owner on any lane excuses all of a group's partitions.
