@@ -67,7 +67,7 @@ Splitting two targets into four costs `.ci/run` a little. A model of its schedul
 32.1 for the new one with the longest first, and 31.9 for the best order that a search found with the same cores, which is the one in use. The cores are nearly always taken, so no order gains much.
 
 A real run with `chaos-all-features` too took 36:39. In it `make test` took 2:09 on four cores, `race` 8:32 on eight, and on twelve `test-e2e` 3:45, `race-e2e` 3:56, `sim` 10:25 and `mutants` 10:47.
-With those lengths the best order found would save 1:40.
+The order was then searched again with those lengths.
 
 ## Mutants
 

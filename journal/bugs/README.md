@@ -138,3 +138,4 @@ T transactions, H a hang, S security, M memory, P a promise of time, and C a tes
 | [behind-a-heartbeat](behind-a-heartbeat.md) | franz-go reads late while its heartbeats are held |
 | [held-for-an-owner](held-for-an-owner.md) | Fetches wait behind lookups that are held for an owner |
 | [slow-start-without-deletes](slow-start-without-deletes.md) | A member took 14 s to join again after all nodes were replaced |
+| [late-after-a-kill](late-after-a-kill.md) | librdkafka read 4 ms late after a kill |

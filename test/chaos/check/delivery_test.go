@@ -162,3 +162,25 @@ func TestALookupExplainsADelayOnlyBrieflyAndAtAChangeOfOwner(t *testing.T) {
 		}
 	}
 }
+
+func TestAKillExplainsOnlyTheTimeOfATakeover(t *testing.T) {
+	for name, c := range map[string]struct {
+		signal     string
+		at, readAt float64
+		expected   bool
+	}{
+		"a node was killed just after the ack": {"SIGKILL", 2.2, 4.5, true},
+		"the delay is far longer":              {"SIGKILL", 2.2, 5, false},
+		"the node was killed before":           {"SIGKILL", 1, 4.5, false},
+		"the node was stopped":                 {"SIGTERM", 2.2, 4.5, false},
+	} {
+		h := soundStory()
+		h.deliversLate()
+		h["read b c"].At = s(c.readAt)
+		h["kill"].Asked, h["kill"].At, h["kill"].Text = s(c.at), s(c.at), c.signal
+		report := h.judge(t)
+		if named := report.Promises[DeliveredInTime].Breaches[lateAfterAKill] != nil; named != c.expected || failsFor(report, DeliveredInTime) == c.expected {
+			t.Errorf("%s, and yet:\n%s", name, text(report))
+		}
+	}
+}

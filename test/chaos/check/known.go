@@ -15,6 +15,7 @@ const (
 	lateDelivery      = "late-delivery"      // see late_delivery.go
 	behindAHeartbeat  = "behind-a-heartbeat" // likewise
 	heldForAnOwner    = "held-for-an-owner"  // likewise
+	lateAfterAKill    = "late-after-a-kill"  // likewise
 	namedWhileCut     = "named-while-cut"
 	namedWhileSlow    = "named-while-slow"
 	silentSeed        = "silent-seed"
@@ -28,7 +29,7 @@ const (
 // expectedOf has the promise that each of those bugs breaks. In a group where a member is made to die, a
 // session that is lost as in lookups.go breaks LiveMembersStay instead.
 var expectedOf = map[string]Promise{
-	lateDelivery: DeliveredInTime, behindAHeartbeat: DeliveredInTime, heldForAnOwner: DeliveredInTime,
+	lateDelivery: DeliveredInTime, behindAHeartbeat: DeliveredInTime, heldForAnOwner: DeliveredInTime, lateAfterAKill: DeliveredInTime,
 	silentSeed: NoRebalance, refusedThenSilent: NoRebalance,
 	refusedAtAnAlias: NoRebalance, refusedTwice: NoRebalance, killedWhileAsked: NoRebalance,
 	longJoin:      LiveMembersStay,

@@ -20,6 +20,8 @@ const (
 	yieldBound = 10 * time.Second
 	// maxHold is how much of a lookup's wait is put down to a change of owner.
 	maxHold = time.Second
+	// vacancy is how long a killed node's lanes usually have no owner.
+	vacancy = 750 * time.Millisecond
 )
 
 // setbacks are in order, and do not overlap.
@@ -55,10 +57,12 @@ type explanation struct {
 func (c *checker) explanationsFor(group string) []explanation {
 	causes := slices.Concat(c.waitsOnFaultyNodes(group), c.conditions.setbacksOfAll(), c.deliveries.rejoins[group])
 	heartbeats := c.heldHeartbeats(group)
+	held := withCatchUp(causes, heartbeats, c.heldLookups(group))
 	return []explanation{
 		{lateDelivery, withCatchUp(causes)},
 		{behindAHeartbeat, withCatchUp(causes, heartbeats)},
-		{heldForAnOwner, withCatchUp(causes, heartbeats, c.heldLookups(group))},
+		{heldForAnOwner, held},
+		{lateAfterAKill, merged(slices.Concat(held, c.conditions.afterKills()))},
 	}
 }
 
@@ -123,6 +127,16 @@ func (c *checker) heldLookups(group string) (waits []span) {
 		}
 	}
 	return waits
+}
+
+// afterKills has the vacancy that follows each. It gets no time to catch up.
+func (c *conditions) afterKills() (spans setbacks) {
+	for _, f := range c.faults {
+		if f.effect == history.Down && f.killed {
+			spans = append(spans, span{f.outer.from, f.outer.from + vacancy})
+		}
+	}
+	return merged(spans)
 }
 
 // setbacksOfAll has the times when no node could count on reading the store, and the start of each fault
