@@ -101,3 +101,13 @@ The four were not looked into further. Once fresh ranges pass as a rule, `sim-fr
 
 `internal/cluster` took up to 409 of its 600 s. About half of its 300 core-seconds went on tests that ran in a row, on cores that the other packages kept full. None of those took over 16 s on three cores.
 The 16 longest now run side by side with the others that already did, and only on four cores or a third of them, so that they do not starve other packages' tests that have deadlines.
+
+## A machine that was suspended
+
+At 94d958a, `chaos` and `chaos-fresh` both broke "nothing expires early" within the same two seconds, and nothing else that fails them. Their logs show the wall clock stepping 8.4 s ahead of the
+monotonic one just then. The checker times ages by the monotonic clock, so events that it took for 3.5 and 7.8 s old were past their 10 s.
+The machine stood still again 75 s later, and nodes of several clusters noted a pause 70 s after that. Four tests of `race-e2e` failed, and each spanned one of those pauses. None of the three was run again.
+
+## `make quick` is over its five minutes
+
+On 32 cores, with no changed file and the tests' cache emptied, three runs of three had not ended after 330 s. Each had used about 5,200 core-seconds by then. The host was crowded in two of them. We did not find out what was still running.
