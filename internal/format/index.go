@@ -1,6 +1,9 @@
 package format
 
-import "math"
+import (
+	"math"
+	"unsafe"
+)
 
 // A Level is a ref's height in a partition's index.
 type Level uint8
@@ -46,6 +49,9 @@ type Ref struct {
 	// AbortReach is how far before End the earliest of the aborts begins whose markers are among them. It is 0 if there are none.
 	AbortReach int64
 }
+
+// RefBytes is what a Ref takes in memory.
+const RefBytes = int64(unsafe.Sizeof(Ref{}))
 
 // reachFlag says that a stored ref has an AbortReach. It takes a bit that Merges never needs.
 const reachFlag = 0x8
@@ -170,7 +176,7 @@ func (r *Root) End() int64 {
 
 // A History is the part of a checkpoint that leads to a lane's packs.
 type History struct {
-	Roots []*Root
+	Roots []*KeptRoot
 	// NextPack is after every pack that has been announced.
 	NextPack PackID
 }
@@ -186,8 +192,8 @@ func (d *Decoder) Root() *Root {
 }
 
 func (e *Encoder) History(h History) {
-	EncodeList(e, h.Roots, (*Encoder).Root)
+	EncodeList(e, h.Roots, (*Encoder).keptRoot)
 	e.PackID(h.NextPack)
 }
 
-func (d *Decoder) History() History { return History{DecodeList(d, (*Decoder).Root), d.PackID()} }
+func (d *Decoder) History() History { return History{d.keptRoots(), d.PackID()} }

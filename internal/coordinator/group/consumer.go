@@ -7,7 +7,6 @@ import (
 	"github.com/twmb/franz-go/pkg/kerr"
 
 	"driftlog/internal/coordinator/shard"
-	"driftlog/internal/format"
 	"driftlog/internal/timing"
 )
 
@@ -38,9 +37,9 @@ type consumer struct {
 
 	topics         map[string]topicShape // by name, as of the targets
 	nextTopicCheck time.Duration
-	// matches remembers the names that each pattern matched while matchedAt was the newest topic.
+	// matches remembers the names that each pattern matched while matchedAt was the digest of the topics.
 	matches   map[string]matching
-	matchedAt format.TopicID
+	matchedAt uint64
 }
 
 type consumerMember struct {

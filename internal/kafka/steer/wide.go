@@ -70,6 +70,15 @@ func (w *WideClients) Note(client compat.Client, acks int, hindered bool, now ti
 
 // A widening is what a connection knows of its client's width.
 type widening struct {
+	cluster Cluster
+	wanted  *WideClients
+	clients *compat.Registry
+	client  *compat.Conn
+	// anyClient says that each broker id will have an address of its own, which every client can bear.
+	anyClient bool
+
+	// appended says that the connection has had a Produce request. It belongs to the reader.
+	appended bool
 	// narrow says that the client's map was not wide when the node last looked, and has not been asked for since.
 	narrow atomic.Bool
 	// nudgeAt is when every node will know that it is to be, or 0.
@@ -78,37 +87,44 @@ type widening struct {
 	refused atomic.Bool
 }
 
-func (c *directConn) widens() bool { return c.client.Gets(compat.WideMaps) }
+func (w *widening) applies() bool { return w.anyClient || w.client.Gets(compat.WideMaps) }
+
+func (w *widening) noteAppend(r compat.Request) {
+	if !w.appended && w.applies() {
+		w.noteWidth(r.Client())
+	}
+	w.appended = true
+}
 
 // noteWidth is for a connection's first append, and the end of each span.
-func (c *directConn) noteWidth(client compat.Client) (wide bool) {
-	if wide = c.wideMap(client).width > 0; !wide {
-		c.widening.narrow.Store(true)
+func (w *widening) noteWidth(client compat.Client) (wide bool) {
+	if wide = w.wideMap(client).width > 0; !wide {
+		w.narrow.Store(true)
 	}
 	return wide
 }
 
-func (c *directConn) Widen(r compat.Request, use compat.WindowUse, now instant) (wide, asked bool) {
-	if !c.widens() || c.widening.refused.Load() || r.LacksIdempotence() { // two connections to one node have no order between them
+// Widen is [Router.Widen].
+func (w *widening) Widen(r compat.Request, use compat.WindowUse, now instant) (wide, asked bool) {
+	if !w.applies() || w.refused.Load() || r.LacksIdempotence() { // two connections to one node have no order between them
 		return false, false
 	}
 	client, hindered := r.Client(), use.Hindrance == compat.PartitionsInTurn
-	asked = c.Wide.Note(client, use.Acks, hindered, c.Clients.TimeOf(now))
-	wide = c.noteWidth(client)
-	if hindered && c.widening.narrow.Load() {
-		c.widening.nudgeAt.Store(int64(now + 2*newsTime))
+	asked = w.wanted.Note(client, use.Acks, hindered, w.clients.TimeOf(now))
+	wide = w.noteWidth(client)
+	if hindered && w.narrow.Load() {
+		w.nudgeAt.Store(int64(now + 2*newsTime))
 	}
 	return wide, asked
 }
 
-// owesWideMap is true once, when a hindered producer should ask for Metadata.
-func (c *directConn) owesWideMap(r compat.Request, now instant) bool {
-	w := &c.widening
+// owed is true once, when a hindered producer should ask for Metadata.
+func (w *widening) owed(r compat.Request, now instant) bool {
 	if at := instant(w.nudgeAt.Load()); at == 0 || now < at {
 		return false
 	}
 	w.nudgeAt.Store(0)
-	return c.wideMap(r.Client()).width > 0 && w.narrow.Swap(false)
+	return w.wideMap(r.Client()).width > 0 && w.narrow.Swap(false)
 }
 
 // A wideMap is the nodes that one client knows under several ids. The zero value has none.
@@ -117,27 +133,27 @@ type wideMap struct {
 	width int32
 }
 
-func (c *directConn) wideMap(client compat.Client) (m wideMap) {
-	if !c.widens() {
+func (w *widening) wideMap(client compat.Client) (m wideMap) {
+	if !w.applies() {
 		return m
 	}
-	if m.nodes = c.Cluster.WideNodes(client); len(m.nodes) > 0 {
+	if m.nodes = w.cluster.WideNodes(client); len(m.nodes) > 0 {
 		m.width = int32((WideConnections + len(m.nodes) - 1) / len(m.nodes))
 	}
 	return m
 }
 
-// wideMapFor spares a consumer that has the same address and client.id. By default only a producer lets topics be created.
-func (c *directConn) wideMapFor(req *kmsg.MetadataRequest, client compat.Client) wideMap {
-	producer := c.client.HasProduced() && !c.widening.refused.Load()
+// mapFor spares a consumer that has the same address and client.id. By default only a producer lets topics be created.
+func (w *widening) mapFor(req *kmsg.MetadataRequest, client compat.Client) wideMap {
+	producer := w.client.HasProduced() && !w.refused.Load()
 	if len(req.Topics) > 0 {
 		producer = req.AllowAutoTopicCreation
-		c.widening.refused.Store(!producer)
+		w.refused.Store(!producer)
 	}
 	if !producer {
 		return wideMap{}
 	}
-	return c.wideMap(client)
+	return w.wideMap(client)
 }
 
 // id is the nth of a node's, of which the first is its own.
@@ -189,10 +205,10 @@ func (d dealer) deal(p *kmsg.MetadataResponseTopicPartition) {
 
 // hintedWidely are the brokers of a reply's hints. An absent node's further ids get its alias too.
 func (c *directConn) hintedWidely(p *ProduceRoute) hintedBrokers {
-	if len(p.brokers) == 0 || !c.widens() {
+	if len(p.brokers) == 0 || !c.widening.applies() {
 		return p.brokers
 	}
-	all, m := slices.Clip(p.brokers), c.wideMap(p.Client())
+	all, m := slices.Clip(p.brokers), c.widening.wideMap(p.Client())
 	for _, b := range p.brokers {
 		if !slices.Contains(c.Cluster.Brokers(), b) {
 			all = append(all, m.extraIDs(b)...)
