@@ -28,10 +28,6 @@ help: ## List the targets
 build: ## Build ./driftlog, one static binary
 	CGO_ENABLED=0 go build -o driftlog ./cmd/driftlog
 
-.PHONY: install
-install: ## Install driftlog in GOBIN, which is ~/go/bin by default
-	CGO_ENABLED=0 go install -trimpath ./cmd/driftlog
-
 .PHONY: build-chaos
 build-chaos: build ## Build ./driftlog-chaos too, the fault rig, which tests the ./driftlog beside it
 	CGO_ENABLED=0 go build -o driftlog-chaos ./test/chaos/driftlog-chaos
@@ -52,7 +48,6 @@ race: race-units race-virtual ## Run the same tests under the race detector (nee
 .PHONY: test-units
 test-units:
 	@go test $(call timeout,10) $(UNITS)
-	go test -tags portable ./internal/door/relay
 
 .PHONY: race-units
 race-units:
@@ -78,26 +73,11 @@ race-e2e: ## Run the same tests under the race detector (needs a C compiler)
 BASE ?= $(shell git merge-base HEAD '@{upstream}' 2>/dev/null || git merge-base HEAD main 2>/dev/null || echo HEAD)
 SIDE_BY_SIDE = --no-print-directory --keep-going --jobs $$((1 + $(CORES) / 8))
 
-# Some unit tests use real sockets and timers, so the other targets get only the cores that those leave. Their last
-# minutes are a few long packages, which leave nearly all. Side by side, each target would compile the same packages again.
+# Some unit tests use real sockets and timers, so they end before the targets start that use every core.
 .PHONY: quick
 quick: ## Check a change in about five minutes on 32 cores (needs a C compiler, spin and shellcheck)
-	@$(MAKE) --no-print-directory --jobs 2 compile compile-race
-	@$(MAKE) --no-print-directory --keep-going --jobs $$(($(CORES) < 8 ? 1 : 3)) race-units test-units quick-untimed
-
-.PHONY: compile compile-race quick-untimed
-compile:
-	@go build ./...
-
-compile-race:
-	@go build -race $$(scripts/race-flags) ./internal/node
-
-quick-untimed:
-	@nice -n 19 $(MAKE) $(SIDE_BY_SIDE) mutants SINCE=$(BASE) race-virtual sim SEEDS=1000 spec check test-zombies test-virtual
-
-.PHONY: docs
-docs: ## Rewrite the reference pages that are generated from the code
-	REWRITE_DOCS=1 go test -count=1 -run 'PageIsCurrent$$' ./cmd/driftlog ./internal/catalog ./internal/kafka/api ./internal/kafka/compat ./test/docs ./test/known
+	@$(MAKE) $(SIDE_BY_SIDE) race-units test-units
+	@$(MAKE) $(SIDE_BY_SIDE) mutants SINCE=$(BASE) spec check race-virtual sim SEEDS=1000 test-zombies test-virtual
 
 .PHONY: check
 check: ## Check formatting, vet, staticcheck, shellcheck and that go.mod is tidy (needs shellcheck)
@@ -138,7 +118,7 @@ $(KAFKA_LIBS): test/benchmark/kafka/pom.xml
 	mv $@.partial $@
 
 .PHONY: scale
-scale: build ## Measure growing, shrinking, many producers, connections and nodes, or only SCENARIO (docs/benchmarks.md)
+scale: build ## Measure growing, shrinking, many producers, connections and nodes, or only SCENARIO (docs/scenarios.md)
 	@go run ./test/scale --old-binary $(FIRST_DRIFTLOG) $(SCENARIO)
 
 .PHONY: soak
@@ -194,12 +174,8 @@ HELM := $(CURDIR)/.cache/helm-$(HELM_VERSION)/helm
 $(HELM):
 	GOBIN=$(@D) go install $(HELM_PACKAGE)
 
-.PHONY: dist
-dist: $(HELM) ## Build a release in dist/: archives for Linux and macOS, the chart, and checksums
-	HELM=$(HELM) scripts/dist
-
 .PHONY: test-deploy
-test-deploy: dist ## Check the release's files, an install from git, and deploy/ as far as can be without a container engine (needs promtool, docker-compose and haproxy)
+test-deploy: $(HELM) ## Check deploy/ as far as can be without a container engine (needs promtool and docker-compose)
 	HELM=$(HELM) go test -tags deploy -count 1 -run Deployment ./test/e2e
 
 .PHONY: fixture
@@ -239,42 +215,9 @@ $(VERSITYGW):
 test-versitygw: $(VERSITYGW) ## Run the tests named for versitygw, an S3 server that we did not write
 	VERSITYGW=$(VERSITYGW) go test -tags versitygw -count=1 -run Versitygw ./internal/store/driver/ ./test/...
 
-FAKE_GCS_VERSION := v1.56.1
-FAKE_GCS_PACKAGE := github.com/fsouza/fake-gcs-server@$(FAKE_GCS_VERSION)
-FAKE_GCS := $(CURDIR)/.cache/fake-gcs-server-$(FAKE_GCS_VERSION)/fake-gcs-server
-
-$(FAKE_GCS):
-	GOBIN=$(@D) go install $(FAKE_GCS_PACKAGE)
-
-# Azurite needs a newer Node.js than Debian has.
-MINIO_VERSION := 2025.01.20.14.49.07
-NODE_VERSION := 22.22.3
-CONDA := $(CURDIR)/.cache/minio-$(MINIO_VERSION)-node-$(NODE_VERSION)
-
-$(CONDA)/installed:
-	rm -rf $(@D)
-	micromamba create --quiet --yes --prefix $(@D) --channel conda-forge minio-server=$(MINIO_VERSION) nodejs=$(NODE_VERSION)
-	touch $@
-
-AZURITE := $(CURDIR)/.cache/azurite
-
-$(AZURITE)/installed: $(CONDA)/installed test/emulators/azurite/package-lock.json
-	mkdir -p $(@D) && cp test/emulators/azurite/package*.json $(@D)
-	cd $(@D) && PATH="$(CONDA)/bin:$$PATH" npm ci --prefer-offline --ignore-scripts --no-audit --no-fund --loglevel error
-	touch $@
-
-.PHONY: emulators
-emulators: $(FAKE_GCS) $(AZURITE)/installed
-
-.PHONY: test-clouds
-test-clouds: ## Run the stores' conformance, every command, and a cluster through faults on Azurite, fake-gcs-server and MinIO (needs micromamba)
-	@$(MAKE) --no-print-directory --silent --jobs 2 emulators
-	EMULATOR_NODE=$(CONDA)/bin/node EMULATOR_MINIO=$(CONDA)/bin/minio EMULATOR_AZURITE=$(AZURITE) EMULATOR_FAKE_GCS=$(FAKE_GCS) \
-		go test -tags clouds -count $(RUNS) -p 1 $(call timeout,10) -run Emulator ./internal/store/driver ./test/e2e
-
 .PHONY: download-tools
-download-tools: ## Download the sources of helm, versitygw, fake-gcs-server and staticcheck, and build nothing
-	for tool in $(HELM_PACKAGE) $(VERSITYGW_PACKAGE) $(FAKE_GCS_PACKAGE) $(STATICCHECK); do go install -n $$tool >/dev/null 2>&1 || exit; done
+download-tools: ## Download the sources of helm, versitygw and staticcheck, and build nothing
+	for tool in $(HELM_PACKAGE) $(VERSITYGW_PACKAGE) $(STATICCHECK); do go install -n $$tool >/dev/null 2>&1 || exit; done
 
 .PHONY: bench-store
 bench-store: ## Measure the store client: CPU, outages, twins and priorities (about 15 minutes)
@@ -324,15 +267,6 @@ chaos-all-features: build-chaos ## Five minutes with transactions, compaction, K
 	./driftlog-chaos --features transactions,compaction,deletion --secure --uncapped --safety-only --require-all-features \
 		--seed $(CHAOS_ALL_FEATURES_SEED) --rate 500 --duration 90s $(CHAOS_ALL_FEATURES_EPISODES) --dir .cache/chaos-all-features $(CHAOS_FLAGS)
 
-# This seed too was chosen before the first run. The opening has every episode in which a door fails.
-CHAOS_DOORS_SEED ?= 3601
-
-.PHONY: chaos-doors
-chaos-doors: build-chaos ## The same with half of the clients behind two doors, which fail too
-	rm -rf .cache/chaos-doors
-	./driftlog-chaos --doors 2 --features transactions,compaction,deletion --secure --uncapped --safety-only --require-all-features \
-		--seed $(CHAOS_DOORS_SEED) --rate 300 --duration 45s $(CHAOS_ALL_FEATURES_EPISODES) --dir .cache/chaos-doors $(CHAOS_FLAGS)
-
 .PHONY: bench-archive
 bench-archive: ## Seek in 14 days of index, and replay packs (about 6 minutes and 10 GB)
 	go test ./internal/log/archive/ -run '^$$' -bench Fortnight
@@ -341,23 +275,9 @@ bench-archive: ## Seek in 14 days of index, and replay packs (about 6 minutes an
 FAILOVER_FLAGS ?= --clients java,librdkafka --stock
 
 .PHONY: failover
-failover: build-chaos ## Measure how long appends stall when a node fails (test/chaos/README.md; about an hour)
+failover: build-chaos ## Measure how long appends stall when a node fails (docs/failover.md; about an hour)
 	./driftlog-chaos failover $(FAILOVER_FLAGS); first=$$?; \
 		./driftlog-chaos failover $(FAILOVER_FLAGS) --lane-load 0 && exit $$first
-
-.PHONY: failover-doors
-failover-doors: build-chaos ## Measure what failures cost stock clients of six libraries behind a door (test/chaos/README.md; about seven minutes)
-	./driftlog-chaos stock --within 2s; first=$$?; \
-		./driftlog-chaos stock --within 2s --partitions 5000 --members 0 --only replace-all,replace-all-in-silence && exit $$first
-
-KNOWN_DOORS := ./driftlog-chaos stock --within 10s --partitions 2 --producers 1
-
-.PHONY: known-doors
-known-doors: build-chaos ## Play the failures behind the known issues that a door ends, and fail on a wait of 10 s or a rebalance (about five minutes)
-	$(KNOWN_DOORS) --zones 2 --consumer client.rack=zone-0 --clients java-4.4.0,confluent-kafka,confluent-kafka-2.0.2,franz-go \
-		--victims coordinator --only freeze,client-cut,client-reset,kill-two,kill-after-a-freeze,marooned,replace-all-in-silence
-	$(KNOWN_DOORS) --members 0 --clients java-3.9.2,kafkajs,kafka-python,aiokafka --only replace-all-in-silence
-	$(KNOWN_DOORS) --members 0 --clients java-4.4.0,confluent-kafka,franz-go --only outage-with-a-freeze
 
 .PHONY: order
 order: ## Judge the order of every client without idempotence while a cluster grows (timed, so it needs an idle machine)

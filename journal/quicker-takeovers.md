@@ -25,7 +25,7 @@ Any other owner gets as long as before. The price is that an owner which stalls 
 Three faults turned up on the way. A look that found the dead owner's last segments took several rounds, and twice its length was taken for the store's slowness.
 A node that had once hung up, as an unwanted link does, was never afterwards called silent. Nor was one whose connection had closed during this node's own pause.
 
-[docs/failover.md](earlier-figures/failover.md#a-crowd-of-producers) has the figures.
+[docs/failover.md](../docs/failover.md#a-crowd-of-producers) has the figures.
 
 ## The heir's clients
 

@@ -31,7 +31,7 @@ The workload `like-s3` is not log-normal, so the local store now has `--latency 
 | | fast, small | 28 / 46 | 28 / 48 | |
 | [late twins](twins.md), pairs being off | tail, small | 127 / 271 | 153 / 1,180 | kept |
 | | log-normal, small | 148 / 369 | 178 / 709 | |
-| [pairs](pairs.md), now [copies](copies-of-puts.md) | tail, small | 100 / 177 | 127 / 271 | kept |
+| [pairs](pairs.md) | tail, small | 100 / 177 | 127 / 271 | kept |
 | | log-normal, small | 76 / 232 | 148 / 369 | |
 | | log-normal, busy | 107 / 269 | 214 / 458 | |
 | [the put budget](flushing.md#one-budget-for-the-node) | plain, one of two nodes killed | 50 puts a second | 84 | kept: it is the bill |

@@ -29,7 +29,7 @@ The first 240 runs, eight at a time on eight cores, all passed. Then about a tho
 A fault that kills two nodes at once was added, to make the second more likely. In 516 further runs of the harsher faults it showed 8 times, and nothing else failed.
 Nine more runs were cut short by the time limit of that trial itself.
 
-Four mutants in `node`, `api` and `laneio` show that the tests can fail: see the rows "shells" in [testing.md](../test/mutants/README.md#can-the-tests-fail).
+Four mutants in `node`, `api` and `laneio` show that the tests can fail: see the rows "shells" in [testing.md](../docs/testing.md#can-the-tests-fail).
 The one that acknowledges commits early also failed 8 of the 32 runs with one kind of fault. That is a matter of chance, so each mutant names a story that is aimed at it.
 
 ## What it cannot do

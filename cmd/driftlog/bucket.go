@@ -6,17 +6,16 @@ import (
 
 	"github.com/spf13/pflag"
 
-	auditlog "driftlog/internal/audit"
 	"driftlog/internal/catalog"
 	"driftlog/internal/cluster/roster"
 	"driftlog/internal/store"
 	"driftlog/internal/store/driver"
-	"driftlog/internal/store/identity"
 )
 
-const storeUsage = driver.URLForms
-
-var chains = driver.Chains{Azure: identity.Azure, Google: identity.Google}
+const (
+	storeUsage    = "s3://BUCKET/PREFIX or file:///DIR"
+	endpointUsage = "an S3 service other than Amazon's, as http://HOST:PORT"
+)
 
 // bucketFlags are the flags of every command that may go to the store itself.
 type bucketFlags struct {
@@ -26,23 +25,15 @@ type bucketFlags struct {
 
 func (f *bucketFlags) add(flags *pflag.FlagSet, usage string) {
 	flags.StringVar(&f.url, "store", "", usage)
-	addReachFlags(flags, &f.options.S3Endpoint, &f.options.S3KMSKey)
-}
-
-// addReachFlags adds the flags that go with --store.
-func addReachFlags(flags *pflag.FlagSet, endpoint, kmsKey *string) {
-	flags.StringVar(endpoint, "s3-endpoint", "", "an S3 service other than Amazon's, as http://HOST:PORT")
-	flags.StringVar(endpoint, "store-endpoint", "", "an emulator or a private endpoint of any kind of store; another name for --s3-endpoint")
-	flags.StringVar(kmsKey, "s3-kms-key", "", "have S3 encrypt what is written with this KMS key (default: as the bucket does)")
+	flags.StringVar(&f.options.S3Endpoint, "s3-endpoint", "", endpointUsage)
 }
 
 func (f *bucketFlags) given() bool { return f.url != "" }
 
 func (f *bucketFlags) open(ctx context.Context) (store.Bucket, error) {
 	if !f.given() {
-		return nil, errors.New("no store: pass --store " + driver.URLForms)
+		return nil, errors.New("no store: pass --store s3://BUCKET/PREFIX or --store file:///DIR")
 	}
-	f.options.Chains = chains
 	return driver.Open(ctx, f.url, f.options)
 }
 
@@ -75,7 +66,5 @@ func (f *bucketFlags) openCatalog(ctx context.Context) (*catalog.Catalog, error)
 
 func catalogIn(client store.Client) *catalog.Catalog {
 	noNodes := func() catalog.Layout { return catalog.Layout{} }
-	c := catalog.New(client, noNodes, func() {})
-	c.Audit = auditlog.ForCommand(client)
-	return c
+	return catalog.New(client, noNodes, func() {})
 }

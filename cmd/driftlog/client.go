@@ -57,7 +57,7 @@ func (f *clientFlags) connect(ctx context.Context, options ...kgo.Opt) (*kgo.Cli
 	}
 	if err := client.Ping(ctx); err != nil {
 		client.Close()
-		if advice := f.security.refusalAdvice(err); advice != nil {
+		if advice := refusalAdvice(err); advice != nil {
 			return nil, advice
 		}
 		if network := new(net.OpError); errors.As(err, &network) {
@@ -79,9 +79,9 @@ type adminCall struct {
 type runFunc = func(*cobra.Command, []string) error
 
 // admin makes a command's RunE.
-func (f *clientFlags) admin(run func(ctx context.Context, a adminCall, args []string) error, options ...kgo.Opt) runFunc {
+func (f *clientFlags) admin(run func(ctx context.Context, a adminCall, args []string) error) runFunc {
 	return func(cmd *cobra.Command, args []string) error {
-		client, err := f.connect(cmd.Context(), options...)
+		client, err := f.connect(cmd.Context())
 		if err != nil {
 			return err
 		}

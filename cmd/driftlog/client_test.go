@@ -94,8 +94,6 @@ func TestClientCommands(t *testing.T) {
 		"consume begins and ends where told":      consumeFromPositions,
 		"a group resumes, lags and seeks":         groupResumes,
 		"trim deletes only what was asked":        trimDeletesAPrefix,
-		"a deleted topic comes back":              topicComesBack,
-		"a protected topic stays whole":           protectionHolds,
 		"errors say what to try next":             errorsSayWhatToTry,
 		"status and completion know the cluster":  statusAndCompletion,
 		"bench checks every event":                benchChecksEveryEvent,

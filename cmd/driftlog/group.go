@@ -13,9 +13,7 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/twmb/franz-go/pkg/kadm"
 	"github.com/twmb/franz-go/pkg/kerr"
-	"github.com/twmb/franz-go/pkg/kgo"
 
-	auditlog "driftlog/internal/audit"
 	"driftlog/internal/tools/cli"
 )
 
@@ -188,7 +186,7 @@ func groupSeekCommand(f *clientFlags) *cobra.Command {
 			}
 			return nil
 		})
-	}, kgo.ClientID(auditlog.ResetClientID))
+	})
 	return cmd
 }
 

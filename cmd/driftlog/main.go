@@ -22,8 +22,8 @@ Start with "driftlog dev". Every flag is also an environment variable:
 --peer-listen is DRIFTLOG_PEER_LISTEN.`,
 	}
 	root.AddCommand(
-		nodeCommand(), doorCommand(), devCommand(), storeCommand(), upgradeCommand(), recoverCommand(), // servers
-		produceCommand(), consumeCommand(), topicCommand(), groupCommand(), statusCommand(), userCommand(), aclCommand(), quotaCommand(), securityCommand(), auditCommand(), importCommand(), // clients
+		nodeCommand(), devCommand(), storeCommand(), upgradeCommand(), // servers
+		produceCommand(), consumeCommand(), topicCommand(), groupCommand(), statusCommand(), userCommand(), aclCommand(), securityCommand(), // clients
 		doctorCommand(), verifyCommand(), benchCommand(), versionCommand(), // checks
 	)
 	return cli.Root(root)

@@ -60,12 +60,12 @@ func securitySetCommand(f *clusterSecurityFlags) *cobra.Command {
 	}
 	flags := cmd.Flags()
 	superUsers := flags.String("super-users", "", superUsersUsage)
-	logins := flags.StringSlice("logins", nil, "the `ways` in which nodes may let clients log in: any of password, certificate and token")
+	logins := flags.StringSlice("logins", nil, "the `ways` in which nodes may let clients log in: password, certificate or both")
 	requireTLS := flags.Bool("require-tls", false, "nodes must serve Kafka's protocol over TLS")
 	exactSubjects := flags.Bool("exact-subjects", false, "grants and super users must name a certificate's subject in its own order, as in any new cluster")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
-		if slices.ContainsFunc(*logins, func(way string) bool { return way != "password" && way != "certificate" && way != "token" }) {
-			return errors.New("--logins takes any of password, certificate and token")
+		if slices.ContainsFunc(*logins, func(way string) bool { return way != "password" && way != "certificate" }) {
+			return errors.New("--logins takes password, certificate or both")
 		}
 		return f.edit(cmd.Context(), func(s *format.Security) error {
 			if flags.Changed("exact-subjects") {
@@ -78,7 +78,6 @@ func securitySetCommand(f *clusterSecurityFlags) *cobra.Command {
 			}
 			if flags.Changed("logins") {
 				s.Passwords, s.Certificates = slices.Contains(*logins, "password"), slices.Contains(*logins, "certificate")
-				s.Tokens = slices.Contains(*logins, "token")
 			}
 			if flags.Changed("require-tls") {
 				s.TLS = *requireTLS
@@ -116,9 +115,6 @@ func (f *clusterSecurityFlags) edit(ctx context.Context, change func(*format.Sec
 	}
 	if s.Certificates {
 		logins = append(logins, "certificate")
-	}
-	if s.Tokens {
-		logins = append(logins, "token")
 	}
 	value := map[string]any{"authentication": s.Authenticates(), "logins": logins, "tls": s.TLS, "exact_subjects": s.ExactSubjects, "super_users": append([]string{}, s.SuperUsers...)}
 	return f.Print(value, func(w io.Writer) {

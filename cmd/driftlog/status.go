@@ -35,17 +35,14 @@ type status struct {
 	Partitions   int            `json:"partitions"`
 	Ownerless    int            `json:"partitions_without_owner"`
 	// OwnerlessLanes is null if the node that answered does not say.
-	OwnerlessLanes []format.LaneID     `json:"lanes_without_owner"`
-	Nodes          []nodeStatus        `json:"nodes"`
-	Doors          []format.DoorStatus `json:"doors"`
-	Groups         []groupStatus       `json:"groups"`
-
-	throughDoor bool
+	OwnerlessLanes []format.LaneID `json:"lanes_without_owner"`
+	Nodes          []nodeStatus    `json:"nodes"`
+	Groups         []groupStatus   `json:"groups"`
 }
 
 type nodeStatus struct {
 	format.NodeStatus
-	// Newest is the last version that its build reads, or 0 if it did not answer, or a door stands between.
+	// Newest is the last version that its build reads, or 0 if it did not answer.
 	Newest format.Version `json:"newest_version"`
 }
 
@@ -60,8 +57,8 @@ type groupStatus struct {
 func statusCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "status",
-		Short: "Show a cluster's nodes and doors, and its groups' lag",
-		Long: `Show a cluster's nodes, how many partitions each owns, its doors, and its groups' lag. The exit status is 1
+		Short: "Show a cluster's nodes, and its groups' lag",
+		Long: `Show a cluster's nodes, how many partitions each owns, and its groups' lag. The exit status is 1
 if a partition or a lane has no owner, and so takes no writes. Crews, rates and latencies are in the
 console, at any node's --http.`,
 		Example: "  driftlog status\n  driftlog status --brokers node-7:9092 --json",
@@ -102,14 +99,11 @@ func askStatus(ctx context.Context, a adminCall) (status, error) {
 	if view != nil {
 		s.WriteVersion, s.Ownerless, s.Nodes = view.WriteVersion, view.PartitionsWithoutOwner, nil
 		s.OwnerlessLanes = append([]format.LaneID{}, view.LanesWithoutOwner...)
-		s.Doors, s.throughDoor = append(s.Doors, view.Doors...), view.ThroughDoor
 		for _, node := range view.Nodes {
 			s.Nodes = append(s.Nodes, nodeStatus{NodeStatus: node})
 		}
 	}
-	if !s.throughDoor {
-		s.addVersions(ctx, a.Client)
-	}
+	s.addVersions(ctx, a.Client)
 	return s, nil
 }
 
@@ -159,7 +153,7 @@ func (s status) warn(out *cli.Printer) {
 
 // statusOf goes by what Kafka clients are told, which is all that an earlier release says.
 func statusOf(metadata kadm.Metadata) status {
-	s := status{Cluster: metadata.Cluster, Topics: len(metadata.Topics), Doors: []format.DoorStatus{}, Groups: []groupStatus{}}
+	s := status{Cluster: metadata.Cluster, Topics: len(metadata.Topics), Groups: []groupStatus{}}
 	owned := map[int32]int{}
 	metadata.Topics.EachPartition(func(p kadm.PartitionDetail) {
 		s.Partitions++
@@ -231,18 +225,11 @@ func (s status) print(w io.Writer) {
 	fmt.Fprintf(w, "Cluster %s. Nodes: %d. Topics: %d. Partitions: %d. Write version: %d.\n", s.Cluster, len(s.Nodes), s.Topics, s.Partitions, s.WriteVersion)
 	cli.WriteTable(w, "\nNODE\tADDRESS\tPARTITIONS\tREADS UP TO\tCONDITION\tZONE", s.Nodes, func(n nodeStatus) []any {
 		var newest any = n.Newest
-		if s.throughDoor {
-			newest = "-"
-		} else if n.Newest == 0 {
+		if n.Newest == 0 {
 			newest = "no answer"
 		}
 		return []any{n.Broker, n.Address, n.Partitions, newest, cmp.Or(n.Condition, "-"), n.Zone}
 	})
-	if len(s.Doors) > 0 {
-		cli.WriteTable(w, "\nDOOR\tFROM\tCONNECTIONS\tLIMIT\tNODES\tZONE", s.Doors, func(d format.DoorStatus) []any {
-			return []any{d.Address, d.From, d.Connections, d.MaxConnections, d.Nodes, d.Zone}
-		})
-	}
 	if len(s.Groups) > 0 {
 		cli.WriteTable(w, "\nGROUP\tSTATE\tMEMBERS\tLAG", s.Groups, func(g groupStatus) []any { return []any{g.Group, g.State, known(int64(g.Members)), known(g.Lag)} })
 	}

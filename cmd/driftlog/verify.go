@@ -64,7 +64,7 @@ func audit(ctx context.Context, bucket *driver.Driver, notify func(verify.Progre
 		return nil, err
 	}
 	var marker store.Result
-	if mark != "" && !mark.Recovered() {
+	if mark != "" {
 		marker = store.Do(ctx, client, store.Request{Op: store.Get, Class: store.CatchUp, Key: format.MarkKey})
 	}
 	var mu sync.Mutex
@@ -86,7 +86,7 @@ func audit(ctx context.Context, bucket *driver.Driver, notify func(verify.Progre
 	}
 	if object, err := marker.Bytes(); err != nil && !marker.Absent() {
 		report.Problems = append(report.Problems, verify.Problem{Key: format.MarkKey, Reason: "cannot be read: " + err.Error(), Unserved: true})
-	} else if format.MarkIn(object) != mark && !mark.Recovered() {
+	} else if format.MarkIn(object) != mark {
 		report.Problems = append(report.Problems, verify.Problem{Key: format.MarkKey, Reason: "missing or damaged: it holds the mark, and keeps earlier versions out"})
 	}
 	mu.Lock()
@@ -102,16 +102,8 @@ func audit(ctx context.Context, bucket *driver.Driver, notify func(verify.Progre
 	return report, nil
 }
 
+// reachStore fails early, because a store.Client would wait for ever.
 func reachStore(ctx context.Context, where bucketFlags) (*driver.Driver, error) {
-	bucket, err := reachBucket(ctx, where)
-	if err != nil {
-		return nil, err
-	}
-	return driver.NewDriver(bucket, driver.DriverOptions{}), nil
-}
-
-// reachBucket fails early, because a store.Client would wait for ever.
-func reachBucket(ctx context.Context, where bucketFlags) (store.Bucket, error) {
 	const attempts, attemptTimeout = 3, 5 * time.Second
 	bucket, err := where.open(ctx)
 	if err != nil {
@@ -121,10 +113,10 @@ func reachBucket(ctx context.Context, where bucketFlags) (store.Bucket, error) {
 		attempt, cancel := context.WithTimeout(ctx, attemptTimeout)
 		_, err = bucket.List(attempt, "", "", 1)
 		if cancel(); err == nil {
-			return bucket, nil
+			return driver.NewDriver(bucket, driver.DriverOptions{}), nil
 		}
 	}
-	return nil, fmt.Errorf("%w; check --store, its endpoint and the credentials", err)
+	return nil, fmt.Errorf("%w; check --store, --s3-endpoint and the credentials", err)
 }
 
 // showProgress prints a line for each lane, and then one a second.

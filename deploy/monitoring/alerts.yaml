@@ -1,4 +1,4 @@
-# Prometheus rules for one cluster, whose nodes are scraped as job "driftlog" and its doors as another. docs/monitoring.md says what to do about each.
+# Prometheus rules for one cluster, scraped as job "driftlog". docs/operations.md says what to do about each.
 groups:
   - name: driftlog
     rules:
@@ -140,14 +140,3 @@ groups:
         for: 15m
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.instance }} has too many groups to export each one's lag, and leaves out one that is {{ $value | humanize }} events behind. Run driftlog status."}
-
-      - alert: DriftlogDoorWithoutNodes
-        expr: driftlog_door_nodes_answering == 0
-        for: 30s
-        labels: {severity: critical}
-        annotations: {summary: "The door {{ $labels.instance }} reaches no node, and its clients are not served."}
-
-      - alert: DriftlogDoorFull
-        expr: increase(driftlog_door_refused_total{reason="full"}[5m]) > 0
-        labels: {severity: warning}
-        annotations: {summary: "The door {{ $labels.instance }} is at its limit of connections, and refuses clients."}

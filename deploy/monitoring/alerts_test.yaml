@@ -60,22 +60,3 @@ tests:
         exp_alerts:
           - exp_labels: {severity: warning, instance: a}
             exp_annotations: {summary: "a has too many groups to export each one's lag, and leaves out one that is 2M events behind. Run driftlog status."}
-
-  - name: a door that is cut off or full is told from one that is neither
-    interval: 1m
-    input_series:
-      - {series: 'driftlog_door_nodes_answering{instance="cut-off"}', values: 3 0 0 0}
-      - {series: 'driftlog_door_nodes_answering{instance="full"}', values: 1 1 1 1}
-      - {series: 'driftlog_door_refused_total{instance="cut-off", reason="no_node"}', values: 0 5 9 9}
-      - {series: 'driftlog_door_refused_total{instance="full", reason="full"}', values: 0 0 7 7}
-    alert_rule_test:
-      - alertname: DriftlogDoorWithoutNodes
-        eval_time: 3m
-        exp_alerts:
-          - exp_labels: {severity: critical, instance: cut-off}
-            exp_annotations: {summary: "The door cut-off reaches no node, and its clients are not served."}
-      - alertname: DriftlogDoorFull
-        eval_time: 3m
-        exp_alerts:
-          - exp_labels: {severity: warning, instance: full, reason: full}
-            exp_annotations: {summary: "The door full is at its limit of connections, and refuses clients."}

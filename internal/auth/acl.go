@@ -51,17 +51,6 @@ type Resource struct {
 // Cluster has the name that Kafka gives every cluster.
 var Cluster = Resource{kmsg.ACLResourceTypeCluster, "kafka-cluster"}
 
-// auditLog is read only by super users and by grants that spell its name, and changed by nobody.
-var auditLog = Topic(format.AuditTopic)
-
-// possibleOn is the most that anyone may do to a resource.
-func possibleOn(r Resource) Operations {
-	if r == auditLog {
-		return 1<<Read | 1<<Describe | 1<<DescribeConfigs
-	}
-	return everyOperation
-}
-
 func Topic(name string) Resource { return Resource{kmsg.ACLResourceTypeTopic, name} }
 func Group(name string) Resource { return Resource{kmsg.ACLResourceTypeGroup, name} }
 
@@ -120,11 +109,11 @@ func (p *Policy) operations(who identity, r Resource) Operations {
 		case !covers(acl, r.Name):
 		case acl.Permission == deny:
 			denied |= operationsOf(acl)
-		case r != auditLog || acl.Pattern == literal && acl.Name == r.Name:
+		default:
 			allowed |= operationsOf(acl)
 		}
 	}
-	return allowed &^ denied & possibleOn(r)
+	return allowed &^ denied
 }
 
 // allowsSome reports whether there could be a resource of the type on which the operation is allowed.

@@ -10,11 +10,11 @@ import (
 // This file has what else a producer's batch must keep to. Stored batches are not held to it, since earlier releases took more.
 
 // eachPortableRecord is eachRecord for a batch that has yet to be accepted.
-func eachPortableRecord(b Batch, inflate inflation, visit visitor) (digest uint32, err error) {
+func eachPortableRecord(b Batch, visit visitor) (digest uint32, err error) {
 	if b.Codec() == Uncompressed {
 		return eachRecord(b, visit)
 	}
-	err = inflate.read(b, func(r *recordReader) error {
+	err = readCompressed(b, func(r *recordReader) error {
 		// librdkafka drops all but the first member without a word.
 		members, isGzip := r.source.(interface{ Multistream(bool) })
 		if isGzip {

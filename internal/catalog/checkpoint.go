@@ -101,11 +101,9 @@ func (s *Snapshot) Checkpoint() *format.CatalogCheckpoint {
 		Slots: s.slots, Lanes: s.lanes, Shards: s.shards, LastTopic: s.lastID, PartitionsMade: int64(s.placed),
 		DeletedBy: s.deletedBy[:], Access: s.Policy().AsChange(), Version: s.version, Overrides: s.overrides,
 	}
-	ids := slices.AppendSeq(slices.Collect(maps.Keys(s.byID)), maps.Keys(s.trash))
-	slices.Sort(ids)
-	for _, id := range ids {
-		t := s.Kept(id)
-		c.Topics = append(c.Topics, format.CatalogTopic{ID: id, UUID: t.UUID, Name: t.Name, Stay: t.Stay, Lanes: t.Lanes, MadeIn: t.madeIn, Overrides: t.stored, Makers: t.makers})
+	for _, id := range slices.Sorted(maps.Keys(s.byID)) {
+		t := s.byID[id]
+		c.Topics = append(c.Topics, format.CatalogTopic{ID: id, UUID: t.UUID, Name: t.Name, Lanes: t.Lanes, MadeIn: t.madeIn, Overrides: t.stored})
 		if t.EverCompacted {
 			c.EverCompacted = append(c.EverCompacted, id)
 		}
@@ -127,9 +125,9 @@ func restore(object []byte) (*Snapshot, error) {
 		if len(t.MadeIn) != len(t.Lanes) {
 			return nil, format.Damaged("does not say when each partition of topic %d was made", t.ID)
 		}
-		all.Changes = append(all.Changes, Trashing([]format.CatalogChange{{
+		all.Changes = append(all.Changes, format.CatalogChange{
 			Action: format.CreateTopic, Topic: t.ID, UUID: t.UUID, Name: t.Name, Lanes: t.Lanes, Overrides: t.Overrides,
-		}}, t.Stay)...)
+		})
 	}
 	s, err := new(Snapshot).With(all)
 	if err != nil {
@@ -139,14 +137,13 @@ func restore(object []byte) (*Snapshot, error) {
 		return nil, format.Damaged("is not the fold of any chain")
 	}
 	for _, t := range c.Topics {
-		s.Kept(t.ID).madeIn = t.MadeIn
-		s.restoreMakers(s.Kept(t.ID), t.Makers)
+		s.byID[t.ID].madeIn = t.MadeIn
 	}
 	for _, id := range c.EverCompacted {
-		if s.Kept(id) == nil {
+		if s.byID[id] == nil {
 			return nil, format.Damaged("says that topic %d was compacted, and does not have it", id)
 		}
-		s.Kept(id).EverCompacted = true
+		s.byID[id].EverCompacted = true
 	}
 	s.version = c.Version
 	s.slots, s.lastID, s.placed, s.deletedBy = c.Slots, c.LastTopic, int(c.PartitionsMade), [format.NameClasses]int64(c.DeletedBy)

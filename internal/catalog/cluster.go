@@ -20,18 +20,7 @@ type ClusterSettings struct {
 	Partitions int32
 	// Overrides are the settings that were given, by their Kafka names.
 	Overrides map[string]string
-	// TrashMillis is how long a deleted topic can be restored.
-	TrashMillis int64
-
-	// noTrash says that the write version has none. TrashMillis is then 0, and the setting is not shown.
-	noTrash bool
 }
-
-// TrashRetention is the name of [ClusterSettings.TrashMillis], which is a year at most.
-const (
-	TrashRetention = "trash.retention.ms"
-	maxTrashMillis = 366 * 24 * 60 * 60 * 1000
-)
 
 const createOnFirstUseName = "auto.create.topics.enable"
 
@@ -47,15 +36,11 @@ var knownClusterSettings = []Setting[ClusterSettings]{
 		s.Partitions = int32(n)
 		return err
 	}},
-	{TrashRetention, "86400000", "How long a topic that is deleted from now on can be brought back; 0 for not at all.", func(s *ClusterSettings, value string) (err error) {
-		s.TrashMillis, err = parseInRange(value, 0, maxTrashMillis)
-		return err
-	}},
 }
 
 // Known describes each setting.
 func (s ClusterSettings) Known() []Setting[ClusterSettings] {
-	return slices.DeleteFunc(slices.Clone(knownClusterSettings), func(k Setting[ClusterSettings]) bool { return s.noTrash && k.Name == TrashRetention })
+	return slices.Clone(knownClusterSettings)
 }
 
 // ParseClusterSettings applies overrides to the defaults. Its error wraps ErrBadSetting.
@@ -67,18 +52,7 @@ func ParseClusterSettings(overrides map[string]string) (ClusterSettings, error) 
 
 func (s *Snapshot) ClusterSettings() ClusterSettings {
 	settings, _ := ParseClusterSettings(s.overrides) // as the fold has checked
-	if !s.plannedVersion().Has(format.Undelete) {
-		settings.TrashMillis, settings.noTrash = 0, true
-	}
 	return settings
-}
-
-// AllowsTrash returns a [format.ErrNotRaised] while a node may run that would drop a deleted topic at once.
-func (s *Snapshot) AllowsTrash() error {
-	if err := s.plannedVersion().Allows(format.Undelete); err != nil {
-		return fmt.Errorf("deleted topics are not kept: %w", err)
-	}
-	return nil
 }
 
 func (s *Snapshot) configureCluster(overrides map[string]string) error {
@@ -99,9 +73,6 @@ func ConfigureCluster(edit func(overrides map[string]string)) Plan {
 		var err error
 		if change.Overrides, err = normalize(clusterSyntax, s.overrides, change.Overrides); err != nil {
 			return change, err
-		}
-		if _, given := change.Overrides[TrashRetention]; given {
-			return change, s.AllowsTrash()
 		}
 		return change, nil
 	}

@@ -10,8 +10,8 @@ import (
 )
 
 const (
-	// IDsPerBlock keeps a node to one claim in several minutes at 200 new producers a second.
-	IDsPerBlock = 1 << 16
+	// idsPerBlock keeps a node to one claim in several minutes at 200 new producers a second.
+	idsPerBlock = 1 << 16
 	// blockLife keeps ids in the order of their age. A new producer's is then above those that
 	// partitions have spilled, and they need not ask the store whether they have met it.
 	blockLife = 5 * time.Minute
@@ -29,7 +29,7 @@ type ProducerIDs struct {
 
 func NewProducerIDs(client store.Client) *ProducerIDs {
 	p := &ProducerIDs{client: client}
-	p.rounds.run, p.rounds.limit = p.handOut, IDsPerBlock
+	p.rounds.run, p.rounds.limit = p.handOut, idsPerBlock
 	return p
 }
 
@@ -48,7 +48,7 @@ func (p *ProducerIDs) handOut(ctx context.Context, ids []*int64) []error {
 		if err != nil {
 			return slices.Repeat([]error{err}, len(ids))
 		}
-		p.next, p.end, p.claimed = block*IDsPerBlock, (block+1)*IDsPerBlock, p.client.Time()
+		p.next, p.end, p.claimed = block*idsPerBlock, (block+1)*idsPerBlock, p.client.Time()
 	}
 	for _, id := range ids {
 		*id = p.next

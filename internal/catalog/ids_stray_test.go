@@ -14,7 +14,7 @@ func TestAFoldersMarkerAmongTheClaimsStopsNoProducer(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
-	if id, err := NewProducerIDs(driver.NewDriver(bucket, driver.DriverOptions{})).NewProducerID(t.Context()); id != 8*IDsPerBlock {
+	if id, err := NewProducerIDs(driver.NewDriver(bucket, driver.DriverOptions{})).NewProducerID(t.Context()); id != 8*idsPerBlock {
 		t.Errorf("the id is %d: %v", id, err)
 	}
 }

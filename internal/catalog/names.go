@@ -42,7 +42,7 @@ func (c *Catalog) LookBack(ctx context.Context, name string, placedSlots func(la
 		earlier := h.deletedBy
 		for _, change := range slots[0].Changes {
 			switch {
-			case !deletes(change):
+			case change.Action != format.DeleteTopic:
 			case change.Name == "":
 				h.deletedBy, err = c.scanForDeletion(ctx, name, h.deletedBy)
 				return h, err
@@ -60,10 +60,6 @@ func (c *Catalog) LookBack(ctx context.Context, name string, placedSlots func(la
 	return h, nil
 }
 
-func deletes(c format.CatalogChange) bool {
-	return c.Action == format.DeleteTopic || c.Action == format.TrashTopic
-}
-
 // scanForDeletion is for format 1, whose deletions have no name. It reads the first so many slots.
 func (c *Catalog) scanForDeletion(ctx context.Context, name string, count int64) (deletedBy int64, err error) {
 	var named format.TopicID // ids begin at 1
@@ -76,7 +72,7 @@ func (c *Catalog) scanForDeletion(ctx context.Context, name string, count int64)
 			for _, change := range slot.Changes {
 				if change.Action == format.CreateTopic && change.Name == name {
 					named = change.Topic
-				} else if deletes(change) && change.Topic == named {
+				} else if change.Action == format.DeleteTopic && change.Topic == named {
 					deletedBy = slot.Slot + 1
 				}
 			}

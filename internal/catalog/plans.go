@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"math"
 	"regexp"
 	"slices"
 
@@ -47,12 +48,15 @@ const DefaultPartitions = -1
 func Create(name string, uuid [16]byte, partitions int32, overrides map[string]string, placedSlots func(lanes int) int64) Plan {
 	return func(s *Snapshot, lanes []format.LaneID) (format.CatalogChange, error) {
 		change := format.CatalogChange{Action: format.CreateTopic, Topic: s.lastID + 1, UUID: uuid, Name: name, Overrides: overrides}
-		err := s.AdmitName(name)
-		if err != nil {
-			return change, err
-		} else if s.lastID >= format.AuditTopicID-1 {
+		switch {
+		case !IsLegalName(name):
+			return change, fmt.Errorf("%w: use 1 to 249 letters, digits, '.', '_' and '-'", ErrBadName)
+		case s.byName[name] != nil:
+			return change, fmt.Errorf("%w: %q", ErrTopicExists, name)
+		case s.lastID == math.MaxInt32:
 			return change, fmt.Errorf("%w: the cluster has used every topic id", format.ErrTooLarge)
 		}
+		var err error
 		if change.Overrides, err = s.admitOverrides(&Topic{}, overrides); err != nil {
 			return change, err
 		}
@@ -63,26 +67,11 @@ func Create(name string, uuid [16]byte, partitions int32, overrides map[string]s
 		if err := s.spread(&change, total, lanes); err != nil {
 			return change, err
 		}
-		return change, s.nameSettled(name, placedSlots)
+		if deletedBy := s.deletedBy[format.NameClass(name)]; deletedBy > 0 && deletedBy > placedSlots(s.Lanes()) {
+			return change, ErrNameInUse
+		}
+		return change, nil
 	}
-}
-
-// AdmitName refuses a name that is illegal, or taken.
-func (s *Snapshot) AdmitName(name string) error {
-	switch {
-	case !IsLegalName(name):
-		return fmt.Errorf("%w: use 1 to 249 letters, digits, '.', '_' and '-'", ErrBadName)
-	case s.byName[name] != nil, name == format.AuditTopic:
-		return fmt.Errorf("%w: %q", ErrTopicExists, name)
-	}
-	return nil
-}
-
-func (s *Snapshot) nameSettled(name string, placedSlots func(lanes int) int64) error {
-	if deletedBy := s.deletedBy[format.NameClass(name)]; deletedBy > 0 && deletedBy > placedSlots(s.Lanes()) {
-		return ErrNameInUse
-	}
-	return nil
 }
 
 // Grow plans more partitions for a topic, up to a total.
@@ -106,10 +95,7 @@ func Configure(id format.TopicID, edit func(overrides map[string]string)) Plan {
 
 // admitOverrides returns what to store if a topic is given these in place of its own, or says why it may not have them.
 func (s *Snapshot) admitOverrides(t *Topic, given map[string]string) (stored map[string]string, err error) {
-	overrides, settings, err := ReadSettings(t.Overrides, given)
-	if err == nil {
-		err = s.admitProtection(t.Settings, settings)
-	}
+	overrides, _, err := ReadSettings(t.Overrides, given)
 	if err != nil {
 		return nil, err
 	}
@@ -127,13 +113,10 @@ func bytesOf(overrides map[string]string) (bytes int) {
 	return bytes
 }
 
-// Delete plans the end of a topic, with no stay in the trash.
+// Delete plans the end of a topic.
 func Delete(id format.TopicID) Plan {
 	return changeOf(id, format.DeleteTopic, func(s *Snapshot, t *Topic, change *format.CatalogChange, _ []format.LaneID) error {
 		change.Name, change.EarlierDeletedBy = t.Name, s.deletedBy[format.NameClass(t.Name)]
-		if t.Settings.Protected {
-			return ErrProtected
-		}
 		return nil
 	})
 }

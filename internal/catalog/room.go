@@ -28,13 +28,7 @@ func weigh(name string, partitions int, overrides map[string]string) int {
 	return topicBytes + partitions*partitionBytes + len(overrides)*settingBytes + textCopies*(len(name)+bytesOf(overrides))
 }
 
-func (t *Topic) bytes() int {
-	bytes := weigh(t.Name, len(t.Lanes), t.stored)
-	for _, maker := range t.makers {
-		bytes += textCopies * len(maker.User)
-	}
-	return bytes
-}
+func (t *Topic) bytes() int { return weigh(t.Name, len(t.Lanes), t.stored) }
 
 // admit lets in any change that takes no more room, so a catalog that is too large can always be mended.
 func (s *Snapshot) admit(c format.CatalogChange) error {
@@ -49,7 +43,7 @@ func (s *Snapshot) admit(c format.CatalogChange) error {
 			growth = textCopies * (next.Bytes() - s.Policy().Bytes())
 		}
 	}
-	return s.within(s.room, growth+textCopies*len(c.Maker))
+	return s.within(s.room, growth)
 }
 
 func (s *Snapshot) within(room, growth int) error {

@@ -32,21 +32,15 @@ type Settings struct {
 	Cleaning archive.Cleaning
 	// RequiresIdempotence refuses every batch that has no producer id.
 	RequiresIdempotence bool
-	// Importing lets in no batch but an importer's. It also holds compaction and retention back, so that every event of the source can be compared.
-	Importing bool
-	// Protected refuses DeleteTopics, DeleteRecords, and settings that would keep fewer events.
-	Protected bool
 }
 
 // Retention is what the settings ask of a topic's packs.
 func (s Settings) Retention() archive.Retention {
 	r := archive.Retention{Millis: Unlimited, Bytes: Unlimited, Cleaning: s.Cleaning}
-	if s.Importing {
-		r.Cleaning = archive.Cleaning{}
-	} else if s.Cleaning.On {
+	if s.Cleaning.On {
 		r.Cleaning.MaxBatchBytes = s.MaxBatchBytes
 	}
-	if s.Deletes && !s.Importing {
+	if s.Deletes {
 		r.Millis, r.Bytes = s.RetentionMillis, s.RetentionBytes
 	}
 	return r
@@ -118,10 +112,6 @@ var KnownSettings = []Setting[Settings]{
 			c.TombstoneMillis, err = parseInRange(value, 0, 1<<63-1)
 			return err
 		}),
-	{Protection, "false", "Whether requests to delete the topic, to trim it or to shorten its retention are refused.", func(s *Settings, value string) error {
-		s.Protected = value == "true"
-		return nil
-	}},
 	cleaningSetting("max.compaction.lag.ms", "9223372036854775807", "After how long an event is cleaned, however short the log; a day at most.",
 		func(c *archive.Cleaning, value string) (err error) {
 			c.MaxLagMillis, err = parseInRange(value, 1, 1<<63-1)
@@ -210,9 +200,7 @@ func limitSetting(name string, unlimited int64, doc string, limit func(*batch.Re
 
 // ParseSettings applies overrides to the defaults. A client's go through [ReadSettings] first. Its error wraps ErrBadSetting.
 func ParseSettings(overrides map[string]string) (Settings, error) {
-	settings, err := parse(KnownSettings, topicSyntax, overrides)
-	settings.Importing = overrides[ImportLock] == "true"
-	return settings, err
+	return parse(KnownSettings, topicSyntax, overrides)
 }
 
 func parse[Of any](known []Setting[Of], all map[string]syntax, overrides map[string]string) (Of, error) {

@@ -21,7 +21,6 @@ var laterNames = []string{
 	"compression.gzip.level", "compression.lz4.level", "compression.zstd.level", "errors.deadletterqueue.group.enable",
 	"internal.segment.bytes", "max.decompressed.message.bytes", "message.timestamp.after.max.ms", "message.timestamp.before.max.ms",
 	"remote.copy.lag.bytes", "remote.copy.lag.ms", "remote.log.copy.disable", "remote.log.delete.on.disable",
-	ImportLock, ImportSource, Protection,
 }
 
 // equivalents has, for each value that those builds refuse, the overrides that have the same effect on them.

@@ -14,17 +14,12 @@ import (
 // settleTime is how long a node must have been reachable to be given any work that has an owner.
 const settleTime = time.Second
 
-// farPatience is how long a hand-over waits for a receiver whose store is slow. Only with a lane can that be found unfit, and passed over.
-const farPatience = 10 * time.Second
-
 // A balance is this node's part in spreading the work.
 type balance struct {
-	planner  placement.Planner
-	capacity placement.Capacity
+	planner placement.Planner
 	placement.Orders
 	// receivers are the nodes that it is handing lanes to.
 	receivers []*presence.Node
-	putOff    placement.Lasting
 }
 
 func (c *Core) settings() placement.Settings {
@@ -33,23 +28,10 @@ func (c *Core) settings() placement.Settings {
 
 func (c *Core) snapshot() *placement.Snapshot {
 	s := &placement.Snapshot{Settings: c.settings(), Now: c.now, Self: c.self.ID, Ready: c.self.Condition == format.Ready}
-	s.Carries, s.ShortOfMemory = c.self.Carries, c.local.ShortOfMemory
-	s.Nodes = make([]placement.Node, 0, len(c.nodes.All()))
-	millicores := make([]int64, 0, cap(s.Nodes))
 	for _, m := range c.nodes.All() {
-		// A node that is starting may not have said yet.
-		if c.nodes.Alive(m) && m.Condition != format.Starting {
-			s.Carries = min(s.Carries, m.Carries)
-		}
-		if c.nodes.Alive(m) && m.Millicores > 0 {
-			millicores = append(millicores, m.Millicores)
-		}
 		if m.Condition != format.Leaving {
 			s.Known, s.Alive = s.Known+1, s.Alive+oneIf(c.nodes.Alive(m))
 		}
-	}
-	if slices.Sort(millicores); len(millicores) > 0 {
-		s.Cores = float64(millicores[len(millicores)/2]) / 1000
 	}
 	for _, m := range c.able() {
 		s.Nodes = append(s.Nodes, placement.Node{ID: m.ID, Zone: m.Zone, Seat: m.Seat, Settled: c.now-m.Since >= settleTime})
@@ -63,38 +45,21 @@ func (c *Core) snapshot() *placement.Snapshot {
 	return s
 }
 
-func (c *Core) judgeCapacity() {
-	e := placement.Effort{Computed: c.local.Computed, HoldsBack: c.local.Pressed}
-	for _, l := range c.local.Owned {
-		if e.HoldsBack = e.HoldsBack || l.HoldsBack; c.claims[l.Lane] != nil && c.claims[l.Lane].Steady {
-			e.Load += c.claims[l.Lane].Load
-		}
-	}
-	health := c.local.Store
-	e.HoldsBack = e.HoldsBack && health.Silence == 0 && !health.Throttling
-	c.self.Millicores = c.local.Millicores
-	c.self.Carries = c.balance.capacity.Tick(c.now, c.local.Carries, e)
-}
-
 func (c *Core) rebalance() {
 	b := &c.balance
 	b.Orders, b.receivers = b.planner.Plan(c.snapshot()), nil
-	toFar := func(order placement.HandOver) bool {
-		return c.links.Signs(order.To).FartherFromStore(c.local.Store.Latency)
-	}
-	waited := b.putOff.Has(slices.ContainsFunc(b.HandOvers, toFar), c.now, farPatience)
 	for _, order := range b.HandOvers {
-		c.handOver(c.claims[order.Lane], c.nodes.Node(order.To), toFar(order) && !waited)
+		c.handOver(c.claims[order.Lane], c.nodes.Node(order.To))
 	}
 }
 
 // handOver makes the receiver a lane's standby, and hands that over once it is warm.
-func (c *Core) handOver(claim *format.Claim, receiver *presence.Node, putOff bool) {
+func (c *Core) handOver(claim *format.Claim, receiver *presence.Node) {
 	if claim.HandingOver {
 		return
 	}
 	if c.balance.receivers = append(c.balance.receivers, receiver); c.canStandBy(receiver.ID) {
-		claim.HandingOver = claim.Standby == receiver.ID && slices.Contains(receiver.Warm, claim.Lane) && !putOff
+		claim.HandingOver = claim.Standby == receiver.ID && slices.Contains(receiver.Warm, claim.Lane)
 		claim.Standby = receiver.ID
 	}
 }

@@ -18,8 +18,6 @@ type laneRecord struct {
 	stated bool
 	// settledAt is when clients could last be told where all that it holds is.
 	settledAt time.Duration
-	// mayYetWin says that this node may have been taking the lane when it began to leave. It then has to hand it on, however empty.
-	mayYetWin bool
 	// heldAt is when its owner was last beyond suspicion.
 	heldAt time.Duration
 	// vacancy and transit are for its readers: see readers.go.
@@ -66,7 +64,6 @@ func (c *Core) Own(lane format.LaneID, holdings *format.Holdings) {
 	c.claims[lane] = &format.Claim{Lane: lane, Epoch: holdings.AsOf.Epoch, Load: c.lane(lane).Load, Holdings: holdings}
 	r := c.lane(lane)
 	c.fitness.TookOnWork()
-	c.balance.capacity.TookOver(c.now, c.claims[lane].Load)
 	c.inheritMissed(r)
 	c.SetWarm(lane, format.NoEpoch)
 	c.dirty = true

@@ -96,7 +96,6 @@ func (c *Cluster) Run(ctx context.Context) {
 	own := NewTasks(c.Update, c.config.CallSelf, c.config.Compute)
 	own.Client, own.Build, own.View, own.Serving = c.config.Store, c.config.Build, c.View, c.serving.Load
 	own.Logger, own.Report = c.config.Logger, c.config.Report
-	own.LimitsKeys = func() bool { return c.config.Store.Health().LimitsKeys }
 	tasks.Go(func() {
 		own.Listener().Run(ctx)
 		c.repeat(ctx, own.Listener())

@@ -20,8 +20,8 @@ import (
 const (
 	// TickInterval is how often the core expects Tick.
 	TickInterval = 25 * time.Millisecond
-	// replanInterval bounds how late the passing of time alone changes the view, or restInterval while the node rests.
-	replanInterval, restInterval = 4 * TickInterval, 40 * TickInterval
+	// replanInterval bounds how late the passing of time alone changes the view.
+	replanInterval = 4 * TickInterval
 )
 
 // Local is what a node knows about itself, from outside this package.
@@ -36,26 +36,22 @@ type Local struct {
 	// Serving says that some client, even a health check, has reached the node lately.
 	Serving bool
 	Clients fitness.Clients
-	// Crowding, WideClients, ShardSizes, RoomBytes and Millicores are as in [format.Statement]. Carries is what [placement.Carries] gives.
+	// Crowding, WideClients, ShardSizes and RoomBytes are as in [format.Statement].
 	Crowding    uint8
 	WideClients []uint32
 	ShardSizes  []format.ShardSize
 	RoomBytes   int64
-	Millicores  int64
-	Carries     int64
 	// RoomForCatalog is the RoomBytes of a node whose share the catalog would just fill. Both grow with --memory alike.
 	RoomForCatalog int64
-	// Moved, Computed, Reading and Queued are as in [fitness.Work].
-	Moved                     int64
-	Computed, Reading, Queued time.Duration
+	// Moved, Computed and Reading are as in [fitness.Work].
+	Moved             int64
+	Computed, Reading time.Duration
 	// Pressed and Refused are as in [fitness.Work].
 	Pressed, Refused bool
 	// ShortOfMemory says that what cannot be dropped leaves the tail no more than its least.
 	ShortOfMemory bool
 	// Owned has the signs of the lanes that it owns.
 	Owned []lane.Signs
-	// MaxPartitions is as in [routing.View.CannotStandBy].
-	MaxPartitions int
 }
 
 // A Core is one node's picture of the cluster, as a pure state machine. Events change it, and
@@ -82,7 +78,7 @@ type Core struct {
 
 	// dirty asks for a new plan.
 	dirty, placesStale bool
-	lastPlan, lastNews time.Duration
+	lastPlan           time.Duration
 	view               *routing.View
 }
 
@@ -106,21 +102,15 @@ func NewCore(self format.Statement, now time.Duration) *Core {
 func (c *Core) View() *routing.View { return c.view }
 
 // Leave makes this node hand its lanes over and take no more.
-func (c *Core) Leave() {
-	c.leaving, c.dirty = true, true
-	for i, route := range c.view.Lanes {
-		c.lanes[i].mayYetWin = c.lanes[i].mayYetWin || route.Role.Action != routing.Ignore && c.claims[format.LaneID(i)] == nil
-	}
-}
+func (c *Core) Leave() { c.leaving, c.dirty = true, true }
 
 // Tick lets time pass.
 func (c *Core) Tick(now time.Duration, local Local) []links.Envelope {
 	gap := now - c.now
 	c.now = now
-	c.dirty = c.dirty || local.CatalogSlots != c.local.CatalogSlots
+	c.dirty = c.dirty || now-c.lastPlan >= replanInterval || local.CatalogSlots != c.local.CatalogSlots
 	c.dirty = c.dirty || !slices.Equal(local.WideClients, c.local.WideClients) || !slices.Equal(local.ShardSizes, c.local.ShardSizes)
 	c.local = local
-	c.judgeCapacity()
 	c.nodes.Tick(now, c.view.Fitness.Delays.Link, local.Store.Latency, local.Store.Silence > c.length(store.Silent))
 	if gap > timing.Hiccup {
 		for i := range c.lanes {
@@ -134,20 +124,7 @@ func (c *Core) Tick(now time.Duration, local Local) []links.Envelope {
 	c.judge(min(gap, timing.Hiccup))
 	c.observeCheckpoints()
 	c.links.Ping(c.nodes.Digest(), c.fitness.Ping)
-	return c.settle(now-c.lastPlan >= replanInterval && !c.rests() || now-c.lastPlan >= restInterval)
-}
-
-// rests reports whether the passing of time is worth a plan only now and then. One costs as much as there are nodes, and
-// in a large cluster most of those have no part in any lane, and no news for long.
-func (c *Core) rests() bool {
-	hasWork := len(c.claims)+len(c.warm) > 0 || c.self.Seat.Taken
-	if len(c.view.Nodes) <= presence.SmallCluster || hasWork || c.view.Pulse || c.now-c.lastNews < c.length(presence.AlertPeriod) {
-		return false
-	}
-	is, was := c.fitness.Verdict(), c.view.Fitness
-	timely := max(is.Delays.Link, was.Delays.Link) < TickInterval && c.local.Store.Silence == 0
-	is.Delays = was.Delays
-	return timely && is == was && c.local.Crowding == c.self.Crowding
+	return c.Settle()
 }
 
 // Received takes a message from a peer.
@@ -178,13 +155,8 @@ func (c *Core) Knocked()                        { c.nodes.Knocked() }
 func (c *Core) KnockLanded()                    { c.nodes.KnockLanded() }
 
 // Settle acts on the events so far, without waiting for a Tick.
-func (c *Core) Settle() []links.Envelope { return c.settle(false) }
-
-func (c *Core) settle(due bool) []links.Envelope {
+func (c *Core) Settle() []links.Envelope {
 	if c.dirty || c.nodes.Changed() {
-		due, c.lastNews = true, c.now
-	}
-	if due {
 		c.dirty, c.lastPlan = false, c.now
 		c.lane(format.LaneID(c.local.Lanes - 1))
 		c.restate()

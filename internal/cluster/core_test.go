@@ -38,7 +38,6 @@ type testNode struct {
 	local            Local
 	stopped, probing bool
 	beats            uint64
-	storeDelay       time.Duration
 	ailments
 }
 
@@ -88,7 +87,7 @@ func (n *network) run(d time.Duration) {
 	for end := n.now + d; n.now < end; n.now += TickInterval {
 		for _, node := range n.running() {
 			node.local.Lanes = len(n.epochs)
-			node.local.Store.Latency = storeLatency + node.storeDelay
+			node.local.Store.Latency = storeLatency
 			n.work(node)
 			n.deliver(node, node.Tick(n.now, node.local))
 			if node.View().Alert && n.now%roster.AlertBeatInterval == 0 {
@@ -186,22 +185,6 @@ func (n *network) wantTakeovers(want int) {
 	n.Helper()
 	if n.takeovers != want {
 		n.Fatalf("%d takeovers, want %d", n.takeovers, want)
-	}
-}
-
-func TestAHandOverWaitsAWhileForANodeWhoseStoreIsSlow(t *testing.T) {
-	for delayLater, within := range map[time.Duration]time.Duration{0: 4 * time.Second, 400 * time.Millisecond: farPatience} {
-		n := newNetwork(t, 3)
-		n.nodes[0].stopped = true
-		n.run(time.Second)
-		newcomer := n.add()
-		newcomer.storeDelay = 400 * time.Millisecond
-		if n.run(5 * time.Second); len(newcomer.claims) > 0 {
-			t.Fatal("it was handed a lane")
-		}
-		newcomer.storeDelay = delayLater
-		n.run(within)
-		n.wantEvenlyOwned()
 	}
 }
 
@@ -455,9 +438,9 @@ func FuzzMessage(f *testing.F) {
 		{Digest: 1, Statements: []*format.Statement{{ID: 2, Hears: []format.NodeID{1}, Claims: []format.Claim{{Lane: 1, Holdings: &format.Holdings{}}}}}},
 		{Lane: 1, Offer: []byte("head")},
 	} {
-		f.Add(mesh.Frame(func(e *format.Encoder) { new(links.Codec).Encode(e, m, format.Newest) }))
+		f.Add(mesh.Frame(func(e *format.Encoder) { m.Encode(e, format.Newest) }))
 	}
-	decode := func(d *format.Decoder) links.Message { return new(links.Codec).Decode(d, format.Newest) }
+	decode := func(d *format.Decoder) links.Message { return links.DecodeMessage(d, format.Newest) }
 	f.Fuzz(func(_ *testing.T, body []byte) {
 		if m, err := mesh.ReadFrame(bytes.NewReader(body), decode); err == nil {
 			core := NewCore(format.Statement{ID: 1}, 0)

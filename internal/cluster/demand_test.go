@@ -25,8 +25,6 @@ type loaded struct {
 	total  float64
 	// carries is the most that a node takes in, if set.
 	carries float64
-	// cores are what each node has, if they say.
-	cores float64
 	// moved counts each partition's moves, and releases those of all.
 	moved    map[format.Partition]int
 	releases int
@@ -65,14 +63,10 @@ func zipf(partitions int) (shares []float64) {
 }
 
 func newLoaded(t *testing.T, nodes int, shares []float64) *loaded {
-	return newWithCores(t, nodes, 0, shares)
-}
-
-func newWithCores(t *testing.T, nodes int, cores float64, shares []float64) *loaded {
 	t.Parallel()
 	n := &loaded{
 		network: &network{T: t, cuts: map[[2]format.NodeID]bool{}}, Rand: rand.New(rand.NewPCG(1, 2)),
-		shares: shares, cores: cores, moved: map[format.Partition]int{},
+		shares: shares, moved: map[format.Partition]int{},
 	}
 	for range nodes {
 		n.join()
@@ -90,7 +84,7 @@ func newWithCores(t *testing.T, nodes int, cores float64, shares []float64) *loa
 func (n *loaded) join() {
 	node := n.add()
 	node.self.Zone = fmt.Sprint("zone-", len(n.nodes)%3)
-	node.local = Local{LaneLoad: placement.DefaultLaneLoad, Carries: placement.Carries(n.cores), Millicores: int64(1000 * n.cores)}
+	node.local = Local{LaneLoad: placement.DefaultLaneLoad}
 }
 
 func (n *loaded) pass(d time.Duration) {
@@ -143,7 +137,7 @@ func (n *loaded) traffic(id format.LaneID) {
 	if n.carries > 0 && offered > n.carries {
 		taken = n.carries / offered
 	}
-	l.owner.local.Owned = append(l.owner.local.Owned, lane.Signs{Lane: id, HoldsBack: taken < 1 && n.cores > 0})
+	l.owner.local.Owned = append(l.owner.local.Owned, lane.Signs{Lane: id})
 	if n.now%meterStep != 0 {
 		return
 	}
@@ -281,7 +275,7 @@ func TestLanesFollowALoadUpAndDownAndAreUsedAgain(t *testing.T) {
 	}
 }
 
-func TestANewClusterBeginsWithLanesForALoad(t *testing.T) {
+func TestANewClusterBeginsAtItsCeiling(t *testing.T) {
 	for nodes, lanes := range map[int]int{1: 1, 6: 6, 24: 4} {
 		if layout := newCrewed(t, nodes).withLaneLoad().View().Layout; layout.Lanes != lanes || len(layout.Takers) != lanes {
 			t.Errorf("the first topic of %d nodes would go to %+v", nodes, layout)
@@ -329,8 +323,8 @@ func TestARestartOfAllNodesKeepsTheLanesAndSpreadsThem(t *testing.T) {
 
 func TestANodeThatComesBackFirstHandsOverAllItsSurplusAtOnce(t *testing.T) {
 	const nodes = 12
-	n := newWithCores(t, nodes, 1, zipf(512))
-	n.total = 30
+	n := newLoaded(t, nodes, zipf(512))
+	n.total = 20
 	n.pass(time.Minute)
 	for _, node := range n.nodes {
 		node.stopped = true
@@ -358,9 +352,9 @@ func TestANodeThatComesBackFirstHandsOverAllItsSurplusAtOnce(t *testing.T) {
 	}
 }
 
-func TestNodesThatAreAddedUnderLoadNeitherMergeNorOpenALane(t *testing.T) {
-	n := newWithCores(t, 12, 1, zipf(512))
-	n.total = 25
+func TestNodesThatAreAddedUnderLoadMergeNoLane(t *testing.T) {
+	n := newLoaded(t, 12, zipf(512))
+	n.total = 20
 	n.pass(time.Minute)
 	n.wantBusy(12, 12)
 	n.wantStill(func() {
@@ -371,7 +365,7 @@ func TestNodesThatAreAddedUnderLoadNeitherMergeNorOpenALane(t *testing.T) {
 	})
 }
 
-func TestWithALaneOnEachNodeTheyAreStillEvenedByLoad(t *testing.T) {
+func TestAtTheCeilingLanesAreStillEvenedByLoad(t *testing.T) {
 	shares := slices.Repeat([]float64{1.0 / 256}, 256)
 	n := newLoaded(t, 4, shares)
 	n.total = 20
@@ -389,7 +383,7 @@ func TestIdlePartitionsOpenNoLane(t *testing.T) {
 }
 
 func TestAQuarterOfKestrelKeepsFourLanesWhileNodesFail(t *testing.T) {
-	n := newWithCores(t, 24, 4, zipf(512))
+	n := newLoaded(t, 24, zipf(512))
 	n.total = 30
 	n.pass(30 * time.Second)
 	n.wantBusy(4, 4)

@@ -16,7 +16,7 @@ func (c *Core) judge(awake time.Duration) {
 	work := fitness.Work{
 		Awake: awake, Overdue: max(0, awake-TickInterval), Store: c.local.Store, Moved: c.local.Moved, Computed: c.local.Computed,
 		Clients: c.local.Clients, Ready: c.self.Condition == format.Ready, Named: c.isNamed(), Owns: len(c.claims) > 0,
-		Pressed: c.local.Pressed, Queued: c.local.Queued, Reading: max(c.local.Reading, c.coldFor()), Refused: c.local.Refused,
+		Pressed: c.local.Pressed, Reading: max(c.local.Reading, c.coldFor()), Refused: c.local.Refused,
 	}
 	for _, claim := range c.claims {
 		work.Coordinates = work.Coordinates || claim.Holdings.Shards != 0
@@ -72,8 +72,7 @@ func (c *Core) coldFor() time.Duration {
 	cold := false
 	for i, route := range c.view.Lanes {
 		action := route.Role.Action
-		cold = cold || (action == routing.Follow || action == routing.Watch || action == routing.Take) && !c.isWarm(format.LaneID(i)) &&
-			!c.view.CannotStandBy(format.LaneID(i), c.local.MaxPartitions)
+		cold = cold || (action == routing.Follow || action == routing.Watch || action == routing.Take) && !c.isWarm(format.LaneID(i))
 	}
 	if !c.cold.Has(cold, c.now, 0) {
 		return 0

@@ -77,8 +77,7 @@ func (c *Core) possibleStandbys() []*presence.Node {
 }
 
 // able are the nodes that can take a lane or a seat, in the order of their ids.
-func (c *Core) able() []*presence.Node {
-	able := make([]*presence.Node, 0, len(c.nodes.All()))
+func (c *Core) able() (able []*presence.Node) {
 	for _, m := range c.nodes.All() {
 		if m.Reachable && m.Condition == format.Ready {
 			able = append(able, m)
@@ -87,7 +86,7 @@ func (c *Core) able() []*presence.Node {
 	return able
 }
 
-// chooseStandby prefers the neighbour with the least to do, then one in another zone, then the next after us by id, so
+// chooseStandby prefers the neighbour with the least to do, then the next after us by id, so
 // that nodes which choose at the same moment choose differently.
 func (c *Core) chooseStandby() format.NodeID {
 	load := map[format.NodeID]int{}
@@ -103,7 +102,7 @@ func (c *Core) chooseStandby() format.NodeID {
 		return 0
 	}
 	return slices.MinFunc(candidates, func(a, b *presence.Node) int {
-		return cmp.Or(cmp.Compare(load[a.ID], load[b.ID]), oneIf(c.sharesZone(a))-oneIf(c.sharesZone(b)), cmp.Compare(a.ID-c.self.ID, b.ID-c.self.ID))
+		return cmp.Or(cmp.Compare(load[a.ID], load[b.ID]), cmp.Compare(a.ID-c.self.ID, b.ID-c.self.ID))
 	}).ID
 }
 
@@ -183,7 +182,7 @@ func (c *Core) ownersRole(r *laneRecord, claim *format.Claim) routing.Role {
 	switch {
 	case r.Epoch > claim.Epoch || c.fitness.Verdict().Storeless && c.local.Store.Silence > c.length(store.GiveUp),
 		claim.HandingOver && c.fitness.Verdict().Stuck,
-		c.self.Condition == format.Slow && (c.now-c.unwilling.Since >= slowHandOver || c.fitness.Verdict().Far):
+		c.self.Condition == format.Slow && c.now-c.unwilling.Since >= slowHandOver:
 		role.Action = routing.Abandon
 	case claim.HandingOver:
 		role.Action = routing.HandOver

@@ -18,7 +18,6 @@ func (c *Core) plan() *routing.View {
 	v := &routing.View{Self: c.nodes.Self(), Able: len(snapshot.Nodes), Open: c.balance.Open, Places: c.places(), Fitness: c.fitness.Verdict()}
 	v.LacksRoom = c.room.lacking
 	v.Layout.Lanes, v.Layout.Takers = snapshot.Layout(c.balance.Orders)
-	v.Shares, v.OwnLanes = snapshot.Allowance()
 	if c.view != nil {
 		v.Serial = c.view.Serial + 1
 	}
@@ -54,7 +53,7 @@ func (c *Core) plan() *routing.View {
 	}
 	slices.SortStableFunc(v.Brokers, func(a, b *format.Statement) int { return cmp.Compare(a.Broker, b.Broker) })
 	v.Brokers = slices.CompactFunc(v.Brokers, func(a, b *format.Statement) bool { return a.Broker == b.Broker })
-	v.Alert, v.Pulse, v.Knock, v.Dial = c.nodes.Alert(), c.nodes.MayBeWatched(), c.nodes.KnockDue(), c.peersToDial(v)
+	v.Alert, v.Knock, v.Dial = c.nodes.Alert(), c.nodes.KnockDue(), c.peersToDial(v)
 	return v
 }
 
@@ -84,7 +83,7 @@ func (c *Core) planLanes(v *routing.View, successors map[format.LaneID]format.No
 func (c *Core) planChanges(v *routing.View) {
 	for i, route := range v.Lanes {
 		r := &c.lanes[i]
-		idle := route.Holdings.Empty() && route.Holdings.CatalogSlots == v.CatalogSlots && route.Holdings.Moves.Outgoing == nil && !r.mayYetWin
+		idle := route.Holdings.Empty() && route.Holdings.CatalogSlots == v.CatalogSlots && route.Holdings.Moves.Outgoing == nil
 		if idle || route.Owner != nil && !r.Moving && v.Delivered(r.Lane) && route.Holdings.CatalogSlots == v.CatalogSlots {
 			r.settledAt = c.now
 		} else if c.now-r.settledAt < changeOfHands {
@@ -95,16 +94,16 @@ func (c *Core) planChanges(v *routing.View) {
 
 // places is shared between views until some lane's holdings change. Of two lanes that are said
 // to hold a partition, the one with the lower leader epoch has released it.
-func (c *Core) places() routing.Places {
+func (c *Core) places() map[format.Partition]routing.Place {
 	if !c.placesStale && c.view != nil {
 		return c.view.Places
 	}
 	c.placesStale = false
-	places := routing.Places{}
+	places := map[format.Partition]routing.Place{}
 	for _, r := range c.lanes {
 		for _, p := range r.Holdings.Partitions {
-			if other, known := places.Of(p.Partition); !known || other.LeaderEpoch < p.LeaderEpoch {
-				places.Set(p.Partition, routing.Place{Lane: r.Lane, LeaderEpoch: p.LeaderEpoch})
+			if other, known := places[p.Partition]; !known || other.LeaderEpoch < p.LeaderEpoch {
+				places[p.Partition] = routing.Place{Lane: r.Lane, LeaderEpoch: p.LeaderEpoch}
 			}
 		}
 	}

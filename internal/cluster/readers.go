@@ -132,14 +132,14 @@ func (c *Core) reader(v *routing.View, r *laneRecord, successor format.NodeID) *
 }
 
 // keepReleased adds the partitions that are between lanes, at the lane that they left.
-func (c *Core) keepReleased(places routing.Places) {
+func (c *Core) keepReleased(places map[format.Partition]routing.Place) {
 	if c.view == nil || !slices.ContainsFunc(c.lanes, func(r laneRecord) bool { return r.Holdings.Moves.Outgoing != nil }) {
 		return
 	}
-	for p, place := range c.view.Places.All() {
-		if _, held := places.Of(p); !held && c.lanes[place.Lane].Holdings.Moves.Outgoing != nil {
+	for p, place := range c.view.Places {
+		if _, held := places[p]; !held && c.lanes[place.Lane].Holdings.Moves.Outgoing != nil {
 			place.Released = true
-			places.Set(p, place)
+			places[p] = place
 		}
 	}
 }

@@ -47,34 +47,30 @@ func (c *Core) keepReserves(crews []*crew, free int, unseated []format.NodeID) (
 // mayBeReserve is false of a node that may be ill, since with no clients nothing would show that before it had taken a lane.
 func (c *Core) mayBeReserve() bool { return !c.fitness.InDoubt() && !c.local.ShortOfMemory }
 
-// chooseHeir makes a lane's standby a reserve, or else one of its members, since that has the lane's data too.
-// One in another zone comes before either: a lane that loses both has to be read from the store.
+// chooseHeir makes a lane's standby its reserve, or else one of its members, since that has the lane's data too.
 func (c *Core) chooseHeir(claim *format.Claim) {
 	if claim.HandingOver || len(c.balance.receivers) > 0 {
 		return
 	}
-	reserve := c.reserveOf(claim.Lane)
-	heirs := slices.DeleteFunc(c.possibleStandbys(), func(m *presence.Node) bool {
-		present := m.ID == claim.Standby
-		return !present && !c.links.Fresh(m.ID) || m != reserve && (!serves(m, claim.Lane) || !present && c.links.Signs(m.ID).Late)
-	})
-	rank := func(m *presence.Node) int {
-		return 4*oneIf(c.sharesZone(m)) + 2*oneIf(m != reserve) + oneIf(m.ID != claim.Standby)
+	ready := func(m *presence.Node) bool {
+		return c.canStandBy(m.ID) && (m.ID == claim.Standby || c.links.Fresh(m.ID))
 	}
-	if len(heirs) > 0 {
-		claim.Standby = slices.MinFunc(heirs, func(a, b *presence.Node) int { return rank(a) - rank(b) }).ID
+	if reserve := c.reserveOf(claim.Lane); reserve != nil && ready(reserve) {
+		claim.Standby = reserve.ID
+		return
+	}
+	if standby := c.nodes.Node(claim.Standby); standby != nil && serves(standby, claim.Lane) {
+		return
+	}
+	for _, m := range c.nodes.Neighbours() {
+		if serves(m, claim.Lane) && ready(m) && !c.links.Signs(m.ID).Late {
+			claim.Standby = m.ID
+			return
+		}
 	}
 }
 
-func (c *Core) sharesZone(m *presence.Node) bool { return m.Zone == c.self.Zone }
-
-// reserveOf is for a lane of this node's, and nil if it has none. It borrows another row's if its own is in this zone.
+// reserveOf is nil if the lane has none.
 func (c *Core) reserveOf(lane format.LaneID) *presence.Node {
-	own := c.nodes.Node(c.seating.reserves[lane])
-	for i := 0; own != nil && i < len(c.lanes); i++ {
-		if m := c.nodes.Node(c.seating.reserves[format.LaneID((int(lane)+i)%len(c.lanes))]); m != nil && !c.sharesZone(m) {
-			return m
-		}
-	}
-	return own
+	return c.nodes.Node(c.seating.reserves[lane])
 }

@@ -1,7 +1,6 @@
 package cluster
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -104,26 +103,4 @@ func TestAReserveThatIsShortOfMemoryTakesASeat(t *testing.T) {
 	n.wantReserve().local.ShortOfMemory = true
 	n.pass(time.Second)
 	n.wantMembersToStandBy()
-}
-
-func TestAStandbyIsInAnotherZoneThanItsOwnerAndStaysPut(t *testing.T) {
-	t.Parallel()
-	n := newCrewed(t, 0)
-	for i := range 42 {
-		n.add().self.Zone = fmt.Sprint(i % 3)
-	}
-	n.open(slices.Repeat([]int64{40 << 20}, 2*lanesPerReserve))
-	n.pass(unseatAfter)
-	var standbys []*testNode
-	for lane := range format.LaneID(2 * lanesPerReserve) {
-		standbys = append(standbys, n.standbyOf(lane))
-	}
-	for range 40 {
-		n.pass(TickInterval)
-		for lane, standby := range standbys {
-			if standby.self.Zone == n.nodes[lane].self.Zone || n.standbyOf(format.LaneID(lane)) != standby {
-				t.Fatalf("lane %d's standby is in its owner's zone, or has changed", lane)
-			}
-		}
-	}
 }

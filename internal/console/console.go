@@ -57,7 +57,6 @@ func New(n monitor.Source) http.Handler {
 	mux.Handle("GET /", http.FileServerFS(page))
 	mux.HandleFunc("GET /api/overview", c.overview)
 	mux.HandleFunc("GET /api/events", c.events)
-	mux.HandleFunc("GET /api/audit", c.audit)
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set("Content-Security-Policy", contentPolicy)
 		w.Header().Set("X-Content-Type-Options", "nosniff")
@@ -83,7 +82,7 @@ func (c *console) overviewFor(s *survey, visitor *auth.Session) *Overview {
 	c.choosing.Lock()
 	defer c.choosing.Unlock()
 	overview := s.overview(c.node.View(), c.node.Catalog())
-	overview.Cluster, overview.Doors = c.node.ClusterID(), c.node.Doors()
+	overview.Cluster = c.node.ClusterID()
 	overview.showTo(visitor)
 	return overview
 }
@@ -96,18 +95,14 @@ func (o *Overview) showTo(visitor *auth.Session) {
 	o.Groups = slices.DeleteFunc(o.Groups, func(g Group) bool {
 		return !visitor.Allows(auth.Describe, auth.Group(g.Name)) || g.Topic != "" && hidden(g.Topic)
 	})
-	if !visitor.Allows(auth.Alter, auth.Cluster) {
-		o.Trash = slices.DeleteFunc(o.Trash, func(t format.TrashedTopic) bool { return hidden(t.Name) })
-	}
-	o.Omitted = max(0, len(o.Topics)-maxRows) + max(0, len(o.Trash)-maxRows) + max(0, len(o.Groups)-maxRows)
-	o.Trash = slices.Clone(o.Trash[:min(len(o.Trash), maxRows)])
+	o.Omitted = max(0, len(o.Topics)-maxRows) + max(0, len(o.Groups)-maxRows)
 	o.Topics, o.Groups = slices.Clone(o.Topics[:min(len(o.Topics), maxRows)]), slices.Clone(o.Groups[:min(len(o.Groups), maxRows)])
 }
 
 // events answers ?topic=NAME&partition=N with &offset=N, or &time=UNIX_MILLIS.
 func (c *console) events(w http.ResponseWriter, r *http.Request) {
 	name := r.URL.Query().Get("topic")
-	if visitor := auth.SessionOf(r.Context()); !visitor.Authorize(auth.Read, auth.Topic(name)) {
+	if visitor := auth.SessionOf(r.Context()); !visitor.Allows(auth.Read, auth.Topic(name)) {
 		http.Error(w, visitor.Principal()+" needs Read on this topic", http.StatusForbidden)
 		return
 	}
@@ -126,22 +121,22 @@ func (c *console) events(w http.ResponseWriter, r *http.Request) {
 	}
 	if err != nil {
 		http.Error(w, "give an offset, or a time in milliseconds since 1970", http.StatusBadRequest)
-	} else if page, err := inTurn(r.Context(), c.browsing, func(ctx context.Context) (monitor.Page, error) { return c.node.Browse(ctx, seek) }); err != nil {
+	} else if page, err := c.browse(r.Context(), seek); err != nil {
 		http.Error(w, err.Error(), http.StatusServiceUnavailable)
 	} else {
 		writeJSON(w, page)
 	}
 }
 
-func inTurn[Page any](ctx context.Context, browsing chan struct{}, read func(context.Context) (Page, error)) (none Page, _ error) {
+func (c *console) browse(ctx context.Context, seek monitor.Seek) (monitor.Page, error) {
 	ctx, cancel := context.WithTimeout(ctx, browseTimeout)
 	defer cancel()
 	select {
-	case browsing <- struct{}{}:
-		defer func() { <-browsing }()
-		return read(ctx)
+	case c.browsing <- struct{}{}:
+		defer func() { <-c.browsing }()
+		return c.node.Browse(ctx, seek)
 	case <-ctx.Done():
-		return none, ctx.Err()
+		return monitor.Page{}, ctx.Err()
 	}
 }
 

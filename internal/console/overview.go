@@ -18,12 +18,10 @@ const hottestShown, takeoversShown = 5, 6
 type Overview struct {
 	Cluster, User string
 	Nodes         []Node
-	Doors         []format.DoorStatus
 	Lanes         []Lane
 	Takeovers     []Takeover
 	Points        []Point
 	Topics        []Topic
-	Trash         []format.TrashedTopic
 	Groups        []Group
 	// Omitted counts the topics and groups for which there was no room.
 	Omitted int
@@ -65,7 +63,6 @@ type Topic struct {
 	Events, Bytes                   int64
 	RetentionMillis, RetentionBytes int64
 	Rate                            float64
-	Protected                       bool
 	Hottest                         []HotPartition
 }
 
@@ -88,7 +85,6 @@ func (s *survey) overview(view *routing.View, topics *catalog.Snapshot) *Overvie
 		o.Topics = append(o.Topics, s.topic(topic))
 	}
 	slices.SortStableFunc(o.Topics, func(a, b Topic) int { return cmp.Compare(magnitude(b.Rate), magnitude(a.Rate)) })
-	o.Trash = topics.ListTrash(func(string) bool { return true })
 	o.Bill = project(s.points, o.Topics)
 	return o
 }
@@ -158,7 +154,6 @@ func (s *survey) takeovers(view *routing.View) (all []Takeover) {
 
 func (s *survey) topic(topic *catalog.Topic) Topic {
 	t := Topic{Name: topic.Name, Partitions: topic.Partitions(), RetentionMillis: topic.Settings.RetentionMillis, RetentionBytes: topic.Settings.RetentionBytes}
-	t.Protected = topic.Settings.Protected
 	for index := range t.Partitions {
 		p := format.Partition{Topic: topic.ID, Index: index}
 		span, rate := s.spans[p], s.rates[p]

@@ -33,7 +33,7 @@ func (d *Dialer) DialContext(ctx context.Context, network, address string) (net.
 	if _, isName := netip.ParseAddr(host); err != nil || isName == nil || host == "" {
 		return d.dial(ctx, network, address)
 	}
-	hosts, turn, err := d.resolve(ctx, host, lookupInterval)
+	hosts, turn, err := d.resolve(ctx, host)
 	if err != nil {
 		return nil, &net.OpError{Op: "dial", Net: network, Err: err}
 	}

@@ -94,8 +94,6 @@ func decodes(head []byte, kind Kind) (err error) {
 		_, err = DecodePack(head)
 	case KindSpill:
 		_, err = DecodeSpill(head)
-	case KindAudit:
-		_, err = DecodeAuditSlot(head)
 	case KindGreeters:
 		_, err = DecodeGreeters(head)
 	default: // it has no counts
@@ -172,7 +170,6 @@ func (c CatalogChange) Bytes() int {
 		e.Uint(earlierDeletionsTag)
 		e.Len(MaxHeadBytes)
 	}
-	e.quotaFields(c)
 	return len(e.Buf) + 1 // by which the list's length may grow
 }
 

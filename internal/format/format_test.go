@@ -50,7 +50,7 @@ var samples = []sample{
 	sampleOf(Open{1, 2, 3, 1 << 63, Nonce{4}}, Open.Encode, DecodeOpen),
 	sampleOf(&Checkpoint{
 		Lane: 1, Next: Position{2, 3}, Owner: 4, CatalogSlots: 5, Parts: 1, Producers: sampleTables, SetAside: []Position{{1, 2}},
-		Partitions: []*PartitionState{{
+		Partitions: []PartitionState{{
 			Partition: Partition{1, 2}, Start: 1, End: 5, PlacedIn: 1, Epochs: []EpochStart{{1, 0}},
 			Runs: []StoredRun{{Base: 1, End: 5, MaxTimestamp: 7, Segment: Position{1, 1}, From: 2, Bytes: 3}},
 		}},
@@ -67,7 +67,7 @@ var samples = []sample{
 	}}, (*CatalogSlot).Encode, DecodeCatalogSlot),
 	sampleOf(&CatalogCheckpoint{
 		Slots: 1, Lanes: 2, Shards: []LaneID{1}, LastTopic: 3, PartitionsMade: 4, DeletedBy: []int64{0, 5},
-		Topics: []CatalogTopic{{ID: 2, UUID: [16]byte{6}, Name: "payments", Stay: Stay{8, 9}, Lanes: []LaneID{1}, MadeIn: []int64{7}, Overrides: map[string]string{"a": "b"}}},
+		Topics: []CatalogTopic{{2, [16]byte{6}, "payments", []LaneID{1}, []int64{7}, map[string]string{"a": "b"}}},
 		Access: AccessChange{Granted: []ACL{{"User:ledger", "*", 2, 3, "payments", 3, 3}}, Security: &Security{Certificates: true}},
 	}, (*CatalogCheckpoint).Encode, DecodeCatalogCheckpoint),
 	sampleOf(Fragments{1, Position{2, 3}, 4, 5}, Fragments.Encode, DecodeFragments),

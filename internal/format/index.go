@@ -1,9 +1,6 @@
 package format
 
-import (
-	"math"
-	"unsafe"
-)
+import "math"
 
 // A Level is a ref's height in a partition's index.
 type Level uint8
@@ -49,9 +46,6 @@ type Ref struct {
 	// AbortReach is how far before End the earliest of the aborts begins whose markers are among them. It is 0 if there are none.
 	AbortReach int64
 }
-
-// RefBytes is what a Ref takes in memory.
-const RefBytes = int64(unsafe.Sizeof(Ref{}))
 
 // reachFlag says that a stored ref has an AbortReach. It takes a bit that Merges never needs.
 const reachFlag = 0x8
@@ -176,7 +170,7 @@ func (r *Root) End() int64 {
 
 // A History is the part of a checkpoint that leads to a lane's packs.
 type History struct {
-	Roots []*KeptRoot
+	Roots []*Root
 	// NextPack is after every pack that has been announced.
 	NextPack PackID
 }
@@ -192,8 +186,8 @@ func (d *Decoder) Root() *Root {
 }
 
 func (e *Encoder) History(h History) {
-	EncodeList(e, h.Roots, (*Encoder).keptRoot)
+	EncodeList(e, h.Roots, (*Encoder).Root)
 	e.PackID(h.NextPack)
 }
 
-func (d *Decoder) History() History { return History{d.keptRoots(), d.PackID()} }
+func (d *Decoder) History() History { return History{DecodeList(d, (*Decoder).Root), d.PackID()} }

@@ -5,9 +5,7 @@ import (
 	"crypto/rand"
 	"fmt"
 	"hash/fnv"
-	"maps"
 	"math"
-	"slices"
 )
 
 // A LaneID numbers a lane, from 0.
@@ -57,13 +55,6 @@ type Partition struct {
 
 func (p Partition) Compare(q Partition) int {
 	return cmp.Or(cmp.Compare(p.Topic, q.Topic), cmp.Compare(p.Index, q.Index))
-}
-
-// SortedPartitions are a map's keys.
-func SortedPartitions[V any](of map[Partition]V) []Partition {
-	sorted := slices.AppendSeq(slices.Grow([]Partition(nil), len(of)), maps.Keys(of))
-	slices.SortFunc(sorted, Partition.Compare)
-	return sorted
 }
 
 func (p Partition) String() string { return fmt.Sprintf("%d-%d", p.Topic, p.Index) }

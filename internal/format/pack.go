@@ -15,16 +15,16 @@ type PackID struct {
 	Number int64
 }
 
-// PackPrefixes is how many prefixes a lane's packs are spread over. S3 throttles by prefix, and
+// packPrefixes is how many prefixes a lane's packs are spread over. S3 throttles by prefix, and
 // a replay reads neighbouring packs at once.
-const PackPrefixes = 16
+const packPrefixes = 16
 
 // PacksPrefix begins the key of every pack of a lane.
 func PacksPrefix(lane LaneID) string { return fmt.Sprintf("packs/%05d/", lane) }
 
 // Key is packs/LANE/SPREAD/EPOCH-NUMBER.
 func (id PackID) Key() string {
-	return fmt.Sprintf("%s%x/%010d-%012d", PacksPrefix(id.Lane), id.Number%PackPrefixes, id.Epoch, id.Number)
+	return fmt.Sprintf("%s%x/%010d-%012d", PacksPrefix(id.Lane), id.Number%packPrefixes, id.Epoch, id.Number)
 }
 
 // ParsePackKey is the inverse of [PackID.Key].

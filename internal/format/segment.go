@@ -58,8 +58,6 @@ type Placement struct {
 	Partitions   []Partition // new and empty
 	Shards       []Shard     // likewise
 	Dropped      []TopicID
-	// Trash replaces the lane's. It has topics that are on other lanes too, since their partitions may move here.
-	Trash Trash
 	// Version is the write version. A build that is too old for it cannot follow the lane any further.
 	Version Version
 }
@@ -103,7 +101,6 @@ func (s *Segment) tagged() []tagged {
 		taggedValue(10, Crews, &s.Upkeep.Raise, (*Encoder).Bool, (*Decoder).Bool),
 		taggedDigests(11, s.Runs),
 		taggedBound(12, s.Upkeep.Release),
-		taggedTrash(14, &s.Placement.Trash),
 		taggedRunParts(20, s.Runs),
 		taggedParts(22, moved),
 		taggedList(30, Compaction, &s.Upkeep.Bases, (*Encoder).baseNotice, (*Decoder).baseNotice),

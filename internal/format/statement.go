@@ -97,8 +97,6 @@ type Statement struct {
 	Port        int32
 	Zone        string
 	PeerAddress string
-	// DoorAddress is where doors connect, if it takes any.
-	DoorAddress string
 
 	Condition Condition
 	// Hears are the nodes from which it has had a message lately, in order. HangUps are those that have just closed their connections to it.
@@ -119,12 +117,6 @@ type Statement struct {
 	ShardSizes []ShardSize
 	// RoomBytes is its room for groups, or 0 if it does not say.
 	RoomBytes int64
-	// Carries is the load that a lane of its own may have before it is split, or 0 if it does not say.
-	Carries int64
-	// Millicores is how much processor it has, or 0 if it does not say.
-	Millicores int64
-	// Split says that it has found nodes at work beyond its reach.
-	Split bool
 }
 
 // A ShardSize is roughly what a shard takes of the room for groups, or is about to.
@@ -140,15 +132,9 @@ func (e *Encoder) shardSize(s ShardSize) {
 
 func (d *Decoder) shardSize() ShardSize { return ShardSize{d.Shard(), d.Uint31()} }
 
-func (e *Encoder) byteCount(bytes int64) { e.Uint(uint64(bytes)) }
+func (e *Encoder) roomBytes(bytes int64) { e.Uint(uint64(bytes)) }
 
 const MaxWideClients = 64
-
-// DoorBrokers is how many virtual brokers a door has. The last is the SoloBroker, and those before it lead to lanes.
-const DoorBrokers = 255
-
-// SoloBroker leads to any node. It is for the clients that must be told of only one broker.
-const SoloBroker = DoorBrokers - 1
 
 func (e *Encoder) wideClient(key uint32) { e.Uint(uint64(key)) }
 func (d *Decoder) wideClient() uint32    { return uint32(d.UintUpTo(math.MaxUint32)) }
@@ -222,12 +208,9 @@ type Build struct {
 	Offered Security
 }
 
-// tagged has two hints. The first is always set, and only builds that also run at write version 1 look at it.
+// tagged has one field, which is always set. Only builds that also run at write version 1 look at it.
 func (b *Build) tagged() []tagged {
-	return []tagged{
-		taggedValue(1, Crews, new(true), (*Encoder).Bool, (*Decoder).Bool),
-		taggedValue(3, SecurityRecord, &b.Offered.Tokens, (*Encoder).Bool, (*Decoder).Bool),
-	}
+	return []tagged{taggedValue(1, Crews, new(true), (*Encoder).Bool, (*Decoder).Bool)}
 }
 
 func (b Build) encode() []byte {
@@ -287,11 +270,7 @@ func (m *Statement) tagged() []tagged {
 		taggedList(23, Crews, &m.WideClients, (*Encoder).wideClient, (*Decoder).wideClient),
 		taggedList(25, Crews, &m.HangUps, (*Encoder).Node, (*Decoder).Node),
 		taggedList(31, SharedRoom, &m.ShardSizes, (*Encoder).shardSize, (*Decoder).shardSize),
-		taggedValue(33, SharedRoom, &m.RoomBytes, (*Encoder).byteCount, (*Decoder).Uint62),
-		taggedValue(41, Crews, &m.DoorAddress, (*Encoder).Text, (*Decoder).Text),
-		taggedValue(51, Crews, &m.Carries, (*Encoder).byteCount, (*Decoder).Uint62),
-		taggedValue(53, Crews, &m.Split, (*Encoder).Bool, (*Decoder).Bool),
-		taggedValue(55, Crews, &m.Millicores, (*Encoder).byteCount, (*Decoder).Uint62),
+		taggedValue(33, SharedRoom, &m.RoomBytes, (*Encoder).roomBytes, (*Decoder).Uint62),
 	}
 }
 
@@ -383,18 +362,4 @@ func (d *Decoder) plainStatement() *Statement {
 		d.Node()
 	}
 	return m
-}
-
-// MaxLanesPerBroker keeps a reader's lanes, with one that is left over, within those that one node will follow.
-const MaxLanesPerBroker = 4
-
-// BrokersSharing returns the virtual brokers, out of count, whose lanes a door reaches through one of them, which is the first.
-// It has lanesPerBroker, as long as that leaves a client four leaders. Lanes that are left over join the others, since
-// every leader's crews have a connection from every producer. Doors and nodes must agree on this.
-func BrokersSharing(broker, count, lanesPerBroker int) (first, end int) {
-	const fewestLeaders = 4
-	leaders := max(count/min(max(lanesPerBroker, 1), MaxLanesPerBroker), min(count, fewestLeaders))
-	firstOf := func(nth int) int { return (nth*count + leaders - 1) / leaders }
-	nth := broker % count * leaders / count
-	return firstOf(nth), firstOf(nth + 1)
 }

@@ -11,20 +11,6 @@ type ClusterStatus struct {
 	Nodes                  []NodeStatus
 	LanesWithoutOwner      []LaneID
 	PartitionsWithoutOwner int
-	// Doors are those that watch the node. ThroughDoor says that the caller came through one, and so can ask no node by name.
-	Doors       []DoorStatus
-	ThroughDoor bool
-}
-
-// A DoorStatus is what a door says of itself, but for From, which is its address as a node sees it.
-type DoorStatus struct {
-	Address        string `json:"address"`
-	From           string `json:"from"`
-	Zone           string `json:"zone,omitempty"`
-	Connections    int    `json:"connections"`
-	MaxConnections int    `json:"max_connections"`
-	// Nodes counts those that answer it.
-	Nodes int `json:"nodes"`
 }
 
 // A NodeStatus is one process. Those that advertise the same address have the same Broker.

@@ -18,7 +18,7 @@ const (
 	// OldestServed is the lowest write version at which this build's nodes run.
 	OldestServed Version = 2
 	// Newest is what this build reads, and where its new clusters begin.
-	Newest Version = 3
+	Newest Version = 2
 )
 
 // KafkaFeature is the name under which ApiVersions tells of a node's versions, and the write version (KIP-584).
@@ -45,9 +45,6 @@ const (
 	Transactions
 	SharedRoom
 	MarkedKeys
-	Quotas
-	Undelete
-	TokenLogins
 )
 
 // features says since when each may be used, and what an operator has to live with until then.
@@ -73,9 +70,6 @@ var features = [...]struct {
 	Transactions:      {since: 2},
 	SharedRoom:        {since: 2},
 	MarkedKeys:        {since: 2},
-	Quotas:            {since: 3, without: "no quota can be set, and one user can take all the room for partitions, groups or transactional ids"},
-	Undelete:          {since: 3, without: "a deleted topic cannot be brought back, and no topic can have deletion.protection"},
-	TokenLogins:       {since: 3, without: "no node can take OAuth tokens"},
 }
 
 // Since is the first version that has the feature.
@@ -103,9 +97,6 @@ func (v Version) Served() error {
 	}
 	return fmt.Errorf(`%w: the bucket is in format %d, so stop all its nodes and run "driftlog upgrade" with their security flags or --no-security`, ErrNotRaised, v)
 }
-
-// Allows returns an ErrNotRaised, which says what to do, unless the write version has the feature.
-func (v Version) Allows(f Feature) error { return v.require(f.Since()) }
 
 func (v Version) require(needed Version) error {
 	if v = max(v, Oldest); v < needed {

@@ -62,7 +62,7 @@ func (m *Monitor) BrowseHere(ctx context.Context, seek Seek) (Page, error) {
 	page, err := m.locate(ctx, seek)
 	for next := page.From; err == nil && next < page.End && len(page.Events) < PageEvents; {
 		reads := []lane.Read{{Partition: seek.Partition, LeaderEpoch: lane.AnyLeaderEpoch, Offset: next, MaxBytes: pageReadBytes, Consumer: browser, Committed: next < page.Stable}}
-		r, changed := &reads[0], m.Reads.Read(ctx, reads, pageReadBytes).Changed
+		r, changed := &reads[0], m.Reads.Read(ctx, reads, pageReadBytes)
 		earlier := len(page.Events)
 		for _, data := range r.Batches {
 			page.Events = batch.Previews(page.Events, data, next, PageEvents, previewBytes)

@@ -7,7 +7,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	dto "github.com/prometheus/client_model/go"
 
-	"driftlog/internal/audit"
 	"driftlog/internal/catalog"
 	"driftlog/internal/cluster"
 	"driftlog/internal/cluster/mesh"
@@ -104,7 +103,4 @@ type Source struct {
 	// Survey and Browse are a [Monitor]'s.
 	Survey func(context.Context) []Report
 	Browse func(context.Context, Seek) (Page, error)
-	Audit  *audit.Log
-	// Doors are those that watch this node.
-	Doors func() []format.DoorStatus
 }

@@ -6,14 +6,12 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
-	"net/netip"
 	"strconv"
 	"time"
 
 	"driftlog/internal/log/lane"
 	"driftlog/internal/monitor"
 	"driftlog/internal/store"
-	"driftlog/internal/store/driver"
 )
 
 // MinMemoryBytes is the least that a node runs in.
@@ -21,15 +19,11 @@ const MinMemoryBytes = 128 << 20
 
 // Config is a node's flags.
 type Config struct {
-	Store, S3Endpoint, S3KMSKey string
-	Chains                      driver.Chains
+	Store, S3Endpoint string
 	// Listen is for Kafka clients. Advertise is what they are told, if that differs.
 	Listen, Advertise string
 	// PeerListen defaults to any free port on Listen's host.
 	PeerListen, PeerAdvertise string
-	// DoorListen is off if empty. DoorTrusted are the networks whose doors are believed about their clients' addresses.
-	DoorListen, DoorAdvertise string
-	DoorTrusted               []netip.Prefix
 	// Bootstrap is a name or a load balancer that outlives the nodes, as HOST:PORT. It may be empty.
 	Bootstrap string
 	// HealthyBootstrap is [api.Config.HealthyBootstrap].
@@ -57,9 +51,7 @@ type Config struct {
 func (c Config) validate() error {
 	switch {
 	case c.Store == "":
-		return errors.New("no store: pass --store " + driver.URLForms + ", or try \"driftlog dev\"")
-	case c.DoorListen == "" && (c.DoorAdvertise != "" || len(c.DoorTrusted) > 0):
-		return errors.New("--door-advertise and --door-trusted need --door-listen")
+		return errors.New("no store: pass --store s3://BUCKET/PREFIX or --store file:///DIR, or try \"driftlog dev\"")
 	case c.MemoryBytes < MinMemoryBytes:
 		return fmt.Errorf("--memory is too small: give at least %dMiB", MinMemoryBytes>>20)
 	case c.Limits.FlushInterval <= 0 || c.Limits.Spills.IdleFor <= 0:

@@ -33,8 +33,7 @@ func (n *Node) assembleTenants() {
 	})
 	n.courier = n.newCourier()
 	n.groups = group.NewCoordinator(n.shards, group.Config{
-		Topics: &n.topics, Behind: n.metadata.BehindItsLanes, StoreLatency: n.storeLatency, Hurry: n.budget.Hurry, Deputy: n.deputy, Lists: n.listsShard, Send: n.courier.Send,
-		WriteVersion: n.metadata.WriteVersion,
+		Topics: &n.topics, Behind: n.metadata.BehindItsLanes, StoreLatency: n.storeLatency, Deputy: n.deputy, Lists: n.listsShard, Send: n.courier.Send,
 	})
 	n.transactions = n.newTransactions()
 }

@@ -4,15 +4,14 @@ import (
 	"context"
 	"log/slog"
 	"net"
+	"runtime"
 	runtimemetrics "runtime/metrics"
-	"sync"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
 	"driftlog/internal/admission"
 	"driftlog/internal/dns"
-	"driftlog/internal/processor"
 	"driftlog/internal/store"
 	"driftlog/internal/store/driver"
 )
@@ -28,12 +27,8 @@ type Machine struct {
 
 	// Compute keeps the processors busy for a moment, and reports whether it got the use of them.
 	Compute func() (keptPace bool)
-	// Computed is the processor time that the node has used, divided by the processors that it can count on.
+	// Computed is the processor time that the node has used, divided by the processors that it may use.
 	Computed func() time.Duration
-	// AwaitSpare, if set, returns when a processor has nothing else to do. One goroutine calls it.
-	AwaitSpare func()
-	// Processors is how many it could count on at its start. It may be nil.
-	Processors func() float64
 	// MemoryUse is what the node takes.
 	MemoryUse func() MemoryUse
 	// Now is the clock in which the node looks for gaps, to learn that it has been paused.
@@ -50,8 +45,8 @@ type Listener interface {
 func ThisMachine() Machine {
 	return Machine{
 		Listen: listenTCP, Dial: new(dns.Dialer).DialContext, OpenBucket: openBucket,
-		Compute: compute, Computed: new(processor.Meter).Filled, Processors: sync.OnceValue(processor.Share),
-		AwaitSpare: new(processor.Spare).Await, MemoryUse: readMemoryUse, Now: time.Now,
+		Compute: compute, Computed: func() time.Duration { return cpuTime() / time.Duration(runtime.GOMAXPROCS(0)) },
+		MemoryUse: readMemoryUse, Now: time.Now,
 	}
 }
 
@@ -64,7 +59,7 @@ func listenTCP(address string) (Listener, error) {
 }
 
 func openBucket(ctx context.Context, config Config, logger *slog.Logger, metrics prometheus.Registerer) (store.Bucket, error) {
-	return driver.Open(ctx, config.Store, driver.OpenOptions{S3Endpoint: config.S3Endpoint, S3KMSKey: config.S3KMSKey, Chains: config.Chains, Logger: logger, Metrics: metrics})
+	return driver.Open(ctx, config.Store, driver.OpenOptions{S3Endpoint: config.S3Endpoint, Logger: logger, Metrics: metrics})
 }
 
 // MemoryUse is what a [Machine] reports of its memory.

@@ -65,7 +65,7 @@ func (n *Node) addGauges(factory promauto.Factory) {
 	}
 	gauge("driftlog_lanes_owned", "Lanes that this node owns.", func() int { return len(n.owned.All()) })
 	gauge("driftlog_producer_entries", "Pairs of a producer and a partition that are in memory, in the lanes that this node owns.", n.owned.ProducerEntries)
-	gauge("driftlog_write_version", "The cluster's write version, which \"driftlog upgrade\" raises.", func() int { return int(n.metadata.ShownVersion()) })
+	gauge("driftlog_write_version", "The cluster's write version, which \"driftlog upgrade\" raises.", func() int { return int(n.metadata.WriteVersion()) })
 	gauge("driftlog_newest_version", "The newest version that this node's build reads.", func() int { return int(format.Newest) })
 	gauge("driftlog_lanes", "Lanes in the cluster.", func() int { return n.catalog.Snapshot().Lanes() })
 	gauge("driftlog_lanes_busy", "Lanes that have partitions. The bill for requests follows their number.", func() int { return n.cluster.View().BusyLanes })
@@ -78,7 +78,7 @@ func (n *Node) addGauges(factory promauto.Factory) {
 		Name: "driftlog_advertised_address_answers", Help: "Whether this node got through when it last called its own --advertise address.",
 	}, n.ofView(func(v *routing.View) float64 { return oneIf(v.Fitness.Answers) }))
 	factory.NewGaugeFunc(prometheus.GaugeOpts{
-		Name: "driftlog_unvisited", Help: "Whether Metadata no longer names this node as a leader, because its clients have stopped coming and other nodes' have not. They may only have finished.",
+		Name: "driftlog_unvisited", Help: "Whether maps leave this node out, because its clients have stopped coming and other nodes' have not. They may only have finished.",
 	}, n.ofView(func(v *routing.View) float64 { return oneIf(v.Self.Unvisited) }))
 	for why, holds := range map[string]func(*routing.View) bool{
 		"stuck":    func(v *routing.View) bool { return v.Fitness.Stuck },

@@ -6,11 +6,9 @@ import (
 	"driftlog/internal/auth"
 	"driftlog/internal/cluster/storecheck"
 	"driftlog/internal/coordinator/courier"
-	"driftlog/internal/door/doorway"
 	"driftlog/internal/kafka/api"
 	"driftlog/internal/kafka/routes"
 	"driftlog/internal/monitor"
-	"driftlog/internal/serve/audittopic"
 	"driftlog/internal/serve/forward"
 	"driftlog/internal/serve/lanes"
 	"driftlog/internal/serve/metadata"
@@ -21,13 +19,9 @@ import (
 // joinParts fills in the parts that need the cluster. Nothing runs yet.
 func (n *Node) joinParts() {
 	n.metadata.Cluster = n.cluster
-	n.replicas.Invited = n.hasDoorClientsOf
-	if n.listeners.door != nil {
-		n.doorway = &doorway.Doorway{ID: n.self.ID, Node: &n.doors, Trusted: n.config.DoorTrusted}
-	}
-	n.admin = metadata.Admin{Catalog: n.catalog, Cluster: n.cluster, Clock: n.store, Logger: n.logger}
+	n.admin = metadata.Admin{Catalog: n.catalog, Cluster: n.cluster, Logger: n.logger}
 	n.clock = storecheck.Clock{Cluster: n.cluster, Store: n.store}
-	n.images = replica.Images{Cluster: n.cluster, Replicas: n.replicas}
+	n.images = replica.Images{Cluster: n.cluster, Replicas: n.replicas, Logger: n.logger}
 	n.owners = forward.Owners{View: n.cluster.View, Mesh: n.cluster.Mesh, OwnLane: n.reads.Owner, Lookup: n.reads.Lookup}
 	n.recipients = courier.Recipients{Transactions: n.transactions.Hear, Groups: n.groups.Hear, OwnLane: n.reads.Owner}
 	n.owner = lanes.Owner{
@@ -37,7 +31,7 @@ func (n *Node) joinParts() {
 	n.follower = lanes.Follower{
 		Self: n.self.ID, Cluster: n.cluster, Store: n.store, Replicas: n.replicas, Owned: &n.owned, Own: n.owner.Own,
 		AwaitFirstRace: func(ctx context.Context) { n.racer.AwaitFirstRace(ctx) }, // the racer is made later
-		Now:            n.now, Logger: n.logger, Taken: n.metrics.takeovers, MaxPartitions: n.config.maxPartitions(),
+		Now:            n.now, Logger: n.logger, Taken: n.metrics.takeovers,
 	}
 	browsing := *n.reads
 	browsing.Activity = nil // the console's reads do not show that clients can reach the node
@@ -50,7 +44,7 @@ func (n *Node) joinParts() {
 func (n *Node) newRoutes() *routes.Table {
 	return &routes.Table{
 		ID: n.clusterID, Node: &n.self, Cluster: n.cluster, Reads: n.reads, Shards: n.shards,
-		Metadata: &n.metadata, Lingering: &n.lingering, Activity: &n.activity, Doors: n.doorway.Doors,
+		Metadata: &n.metadata, Lingering: &n.lingering, Activity: &n.activity,
 	}
 }
 
@@ -62,7 +56,7 @@ func (n *Node) backend(table *routes.Table) api.Backend {
 	}
 	return api.Backend{
 		Appender:          n.forwarder,
-		Reader:            audittopic.New(n.reads, n.audit),
+		Reader:            n.reads,
 		ReadMeter:         &reading.Meter{Router: n.reads, AsOwner: n.metrics.sentAsOwner, AsMember: n.metrics.sentAsMember},
 		RecordDeleter:     &n.owners,
 		ProducerIDs:       n.producerIDs,
@@ -70,7 +64,6 @@ func (n *Node) backend(table *routes.Table) api.Backend {
 
 		Topics: &n.topics,
 		Admin:  &n.admin,
-		Trash:  &n.admin,
 		Access: &access{&n.metadata, &n.admin},
 
 		Routes:       table,

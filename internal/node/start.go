@@ -14,8 +14,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"golang.org/x/sync/errgroup"
 
-	"driftlog/internal/admission"
-	"driftlog/internal/audit"
 	"driftlog/internal/catalog"
 	"driftlog/internal/cluster"
 	"driftlog/internal/cluster/mesh"
@@ -40,7 +38,7 @@ import (
 	"driftlog/internal/store"
 	"driftlog/internal/store/driver"
 	"driftlog/internal/store/race"
-	"driftlog/internal/store/remote"
+	"driftlog/internal/store/s3"
 )
 
 func newNode(config Config, machine Machine) *Node {
@@ -48,7 +46,7 @@ func newNode(config Config, machine Machine) *Node {
 	n.logger = slog.New(n.keys.InLog(cmp.Or(config.Logger, slog.Default()).Handler()))
 	n.pauses = pause.NewWatch(machine.Now)
 	n.checks = storecheck.NewWatch(storecheck.WatchConfig{URL: config.Store, Keys: &n.keys, Pauses: n.pauses, Logger: n.logger})
-	n.ledger, n.lingering.Now = admission.NewLedger(config.MemoryBytes), n.now
+	n.heap.Shares, n.lingering.Now = config.memory(), n.now
 	n.registry, n.metrics = newMetrics(n)
 	return n
 }
@@ -67,11 +65,7 @@ func (n *Node) attach(bucket store.Bucket) (err error) {
 		n.placeOnLanes()
 	}).ForNode(n.config.Security.offered())
 	n.catalog.MemoryBytes = int(n.config.memory().Catalog)
-	n.audit = audit.New(audit.Config{
-		Store: n.store, Self: audit.Actor{Host: n.self.Host, Via: audit.ViaNode}, Writer: n.self.Address(), Logger: n.logger,
-		Nodes: func() int { return len(n.cluster.View().Nodes) },
-	})
-	n.catalog.Audit, n.topics.Catalog = n.audit, n.catalog
+	n.topics.Catalog = n.catalog
 	n.metadata = metadata.Tracker{
 		Self: n.self.ID, Catalog: n.catalog, Pauses: n.pauses, Security: n.config.Security.offered(),
 		Began: n.began, Serving: n.serving.Load, ShutOut: n.shutOut, Logger: n.logger,
@@ -134,8 +128,8 @@ func (n *Node) prove(ctx context.Context, bucket store.Bucket) error {
 		if unsafe, failed := errors.AsType[*race.Unsafe](err); failed {
 			return n.checks.RefuseStore(ctx, ownKey, unsafe)
 		}
-		if checker, has := bucket.(remote.Checker); err == nil && has && !checker.ChecksBodies() {
-			n.logger.Warn("the store does not check a put's CRC32C or CRC64, so a segment that is damaged on its way there may be acknowledged")
+		if checker, has := bucket.(s3.Checker); err == nil && has && !checker.ChecksBodies() {
+			n.logger.Warn("the store does not check a put's CRC32C, so a segment that is damaged on its way there may be acknowledged")
 		}
 		if err == nil {
 			return records.Wait()
@@ -144,7 +138,7 @@ func (n *Node) prove(ctx context.Context, bucket store.Bucket) error {
 			return err
 		}
 		if n.stepFailed(err); attempt == 0 {
-			n.logger.Warn("waiting for the store; if this lasts, check --store and its endpoint", "err", err)
+			n.logger.Warn("waiting for the store; if this lasts, check --store and --s3-endpoint", "err", err)
 		}
 		sleep.For(ctx, driver.MaxBackoff)
 	}
@@ -166,7 +160,6 @@ func (n *Node) assemble(ctx context.Context) error {
 	}
 	n.store.UseMark(mark, nil)
 	n.keys.UseMark(mark)
-	n.recovered = mark.Recovered()
 
 	var record format.Cluster
 	reads, readsCtx := errgroup.WithContext(ctx)
@@ -194,7 +187,7 @@ func (n *Node) assemble(ctx context.Context) error {
 }
 
 func (n *Node) assembleCluster() (err error) {
-	n.forwarded = forward.NewServer(n.owned.Append, n.ledger.Forwarded)
+	n.forwarded = forward.NewServer(n.owned.Append, n.config.memory().Forwarded)
 	n.cluster, err = cluster.New(cluster.Config{
 		Self: n.self, PeerSecret: n.secret, Listener: n.listeners.peer, Dial: n.machine.Dial, Pauses: n.pauses,
 		Build: format.Build{Newest: format.Newest, Offered: n.config.Security.offered()}, WriteVersion: n.metadata.WriteVersion,
@@ -217,7 +210,6 @@ func (n *Node) assembleCluster() (err error) {
 			mesh.Catalog:     mesh.Answer(n.metadata.Lend),
 			mesh.CatalogSlot: mesh.Answer(n.catalog.ReadSlot),
 			mesh.Image:       mesh.Answer(n.images.Lend),
-			mesh.Turn:        mesh.Answer(n.images.TellTurn),
 			mesh.Seen:        mesh.Answer(n.follower.TellSeen),
 			mesh.Time:        mesh.Answer(n.clock.TellTime),
 			mesh.PackTrial:   mesh.Answer(n.packs.Witness),
@@ -243,15 +235,15 @@ func (n *Node) laneConfig(ctx context.Context) laneio.Config {
 	limits.RouteBytes = int(memory.Routes)
 	tail := tail.New(n.store, memory.Tail, n.logger)
 	n.packs.Client, n.packs.Latency = n.store, func() time.Duration { return n.store.Health().Latency }
-	index := archive.Index{Client: &n.packs, Cache: archive.NewIndexCache(min(memory.Index, archive.IndexCacheBytes)), Chunks: n.ledger.Seeks}
+	index := archive.Index{Client: &n.packs, Cache: archive.NewIndexCache(min(memory.Index, archive.IndexCacheBytes)), Chunks: laneio.NewSharedMemory(memory.Seeks)}
 	cold := archive.NewReader(ctx, index, memory.Cold)
 	promauto.With(n.registry).NewCounterFunc(prometheus.CounterOpts{
-		Name: "driftlog_store_hurried_puts_total", Help: "Copies of flushes that were put while a group member waited on its commits.",
+		Name: "driftlog_store_hurried_puts_total", Help: "Puts beyond the node's budget, for group members that wait on their commits.",
 	}, func() float64 { return float64(n.budget.HurriedPuts()) })
 	return laneio.Config{
 		Store: n.store, Tail: tail, Cold: cold, Topics: &n.topics,
 		Metrics: laneio.NewMetrics(n.registry, tail, cold), Limits: limits, Logger: n.logger,
-		Budget: n.budget, Send: n.sendMessages, RootBytes: n.rootBytes, Loads: n.ledger.Loads,
+		Budget: n.budget, Send: n.sendMessages, RootBytes: n.rootBytes,
 
 		Recaller: laneio.NewRecaller(n.store, memory.Spills), Cleaner: laneio.NewCleaner(memory.Pass),
 	}
@@ -273,11 +265,11 @@ func (n *Node) assembleReads() {
 	metrics := feed.NewMetrics(n.registry, n.metrics.crossZone.WithLabelValues("feed"))
 	n.source = feed.NewSource(n.cluster.View, n.pauses, metrics)
 	n.replicas = replica.New(replica.Config{
-		Cluster: n.cluster, Lanes: &n.lanes, Pauses: n.pauses, MaxLeaps: n.config.maxLeaps(), Loads: n.ledger.Loads, Feeds: metrics, Registry: n.registry,
-		Owned: n.owned.Lane, Room: replica.Room{Account: n.ledger.Open("replicas", n.ledger.Shares.Replicas), BytesOf: n.replicaBytes},
+		Cluster: n.cluster, Lanes: &n.lanes, Pauses: n.pauses, MaxLeaps: n.config.maxLeaps(), Feeds: metrics, Registry: n.registry,
+		Owned: n.owned.Lane,
 	})
 	n.reads = &reading.Router{
-		View: n.cluster.View, Topic: n.topics.TopicByID, Lanes: &n.lanes, Replicas: n.replicas, Pauses: n.pauses, Stacks: n.ledger.Stacks,
+		View: n.cluster.View, Topic: n.topics.TopicByID, Lanes: &n.lanes, Replicas: n.replicas, Pauses: n.pauses, Stacks: laneio.NewSharedMemory(n.config.memory().Stacks),
 		Owned: n.owned.All, Activity: &n.activity,
 	}
 }
@@ -287,8 +279,7 @@ func (n *Node) newRacer(bucket store.Bucket) *racing.Racer {
 	n.cluster.Update(func(c *cluster.Core) { c.HoldBack(true) })
 	return racing.New(racing.Config{
 		Bucket: bucket, Client: n.store, Latency: func() time.Duration { return n.store.Health().Latency },
-		Rationed: func() bool { return n.store.Health().Rationed },
-		View:     n.cluster.View, Call: n.cluster.Mesh.Call, Founding: n.catalog.Snapshot().Lanes() == 0, MayWrite: n.checks.HoldWrite,
+		View: n.cluster.View, Call: n.cluster.Mesh.Call, Founding: n.catalog.Snapshot().Lanes() == 0, MayWrite: n.checks.HoldWrite,
 		Admit:   func() { n.cluster.Update(func(c *cluster.Core) { c.HoldBack(false) }) },
 		Condemn: n.checks.Condemn, EndpointKey: format.UnsafeEndpointKey(n.config.S3Endpoint), Logger: n.logger,
 	})

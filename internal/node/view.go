@@ -5,7 +5,6 @@ import (
 
 	"driftlog/internal/catalog"
 	"driftlog/internal/cluster"
-	"driftlog/internal/cluster/placement"
 	"driftlog/internal/format"
 	"driftlog/internal/kafka/transport"
 )
@@ -26,9 +25,7 @@ func (n *Node) shardsElsewhere() (sizes []format.ShardSize) {
 
 func (n *Node) local() cluster.Local {
 	n.activity.Tick(n.now())
-	view, snapshot := n.cluster.View(), n.catalog.Snapshot()
-	n.budget.Allow(view.Shares, view.OwnLanes)
-	n.budget.Feed(view.OwnMembers())
+	snapshot := n.catalog.Snapshot()
 	local := cluster.Local{
 		Store:         n.store.Health(),
 		CatalogSlots:  snapshot.Slots(),
@@ -41,23 +38,15 @@ func (n *Node) local() cluster.Local {
 		WideClients:   n.wide.Keys(time.Now()),
 		ShardSizes:    n.shards.Sizes(),
 		RoomBytes:     n.config.memory().Groups,
-		MaxPartitions: n.config.maxPartitions(),
 		Reading:       n.readingFor(),
 		Refused:       n.packs.Alone(),
-		ShortOfMemory: n.ledger.Short(),
+		ShortOfMemory: n.heap.Short(),
 		Computed:      n.machine.Computed(),
-	}
-	if n.machine.Processors != nil {
-		cores := n.machine.Processors()
-		if local.Millicores = int64(1000 * cores); local.LaneLoad == placement.DefaultLaneLoad { // whoever has set the load that is worth a lane gets a lane for each
-			local.Carries = placement.Carries(cores)
-		}
 	}
 	local.RoomForCatalog = n.config.memory().RoomFor(snapshot.Bytes())
 	if server := n.server.Load(); server != nil {
 		local.Crowding = uint8(server.Crowding() * format.MaxCrowding / transport.MaxCrowding)
-		local.Pressed, local.Queued = server.Pressed(), server.QueueTime()
-		n.budget.Queue(server.Backlog(), local.Pressed)
+		local.Pressed = server.Pressed()
 	}
 	local.Moved = local.Store.Moved + n.clientBytes()
 	for _, l := range n.owned.All() {

@@ -33,9 +33,6 @@ const (
 	// Request bounds a request's wait for the store, or for a node to start. With a late check of deadlines on top, a client
 	// hears within five seconds that the store cannot be reached.
 	Request = 3500 * time.Millisecond
-	// Patience takes its place for an append that waits for an owner, if its client has no better node to go to. That outlasts the
-	// replacement of all nodes, and is less than any stock client waits.
-	Patience = 8500 * time.Millisecond
 	// Brief is the wait for one request to the store, by work that has another way on. It is half of the shortest timeout that clients use.
 	Brief = 500 * time.Millisecond
 	// Backlog is how long clients take to send a lane all that they have saved up during a takeover or a move.
@@ -46,8 +43,6 @@ const (
 const (
 	// MetadataGap is the least that franz-go leaves between two requests for Metadata.
 	MetadataGap = 5 * time.Second
-	// AliasLife is how long a client goes on using a living node's address for a silent one.
-	AliasLife = 14 * time.Second
 	// MetadataAge is how long clients keep their Metadata if nothing fails.
 	MetadataAge = 5 * time.Minute
 )

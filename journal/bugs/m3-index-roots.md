@@ -39,4 +39,3 @@ No one thing. At that load's peaks, roots take up to 20 MB, partitions' state an
 | Keep roots encoded, and have checkpoints and chores go through the partitions a few thousand at a time. | Not tried. |
 
 `TestTheShortestRootsOfAFullCatalogFitASmallNode` is expected to fail, as `index-roots`.
-It has passed since roots have been [kept encoded](../wide-lanes.md). What remains is `busy-partitions`.

@@ -62,6 +62,3 @@
 | [the-split-front](the-split-front.md) | Whether the split front behaves as before, and the raise with no node running |
 | [changed-fault-tests](changed-fault-tests.md) | Whether the changed fault tests are as strict, and how near they come to failing by chance |
 | [held-lookups](held-lookups.md) | The excuse for held lookups, swept spills, the second race, and a start while deletes fail |
-| [recover](recover.md) | An independent review of `driftlog recover`, and a reading of the audit log |
-| [copies-and-the-one-queue](copies-and-the-one-queue.md) | Copies of puts, the one queue and ledger, waking by partition, and one cold reader |
-| [check-of-0.2](check-of-0.2.md) | The independent check of release 0.2: its extra seed, and what cutting the manual had lost |

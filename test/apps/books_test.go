@@ -270,14 +270,7 @@ func (r *rig) catchUp(format string, args ...any) {
 		}
 		return err
 	})
-	for _, i := range r.instances {
-		i.lostNode = ""
-	}
 	r.note("%s: caught up in %.1f s", after, time.Since(began).Seconds())
-	if r.rejoining {
-		r.rejoining = false
-		r.waitForAStableGroup()
-	}
 }
 
 // audit ends the payments, and wants exactly those in each output: as it was read all along, and as a new reader finds it.

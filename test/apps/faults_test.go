@@ -3,7 +3,6 @@
 package apps
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -15,6 +14,8 @@ import (
 
 	"github.com/twmb/franz-go/pkg/kadm"
 	"github.com/twmb/franz-go/pkg/kgo"
+
+	"driftlog/test/known"
 )
 
 // shortFreeze is long enough for a node to lose its lanes, and so short that its clients still await its answers when it wakes.
@@ -46,32 +47,9 @@ func (r *rig) waitForNodes() {
 	}
 }
 
-// failNode kills or freezes one under the instances that are running.
-func (r *rig) failNode(how string, fail func()) {
-	fail()
-	for _, i := range r.instances {
-		i.lostNode = how
-	}
-}
-
-// askedLostNode is the log of a Quix Streams that was given partitions just as a node failed. It asks once for its commits and
-// for each partition's ends, and gives up if that node was the one to answer. Each of these was seen on Apache Kafka too.
-var askedLostNode = regexp.MustCompile(`\ncimpl.KafkaException: KafkaError\{code=\w+,val=-\d+,str="(Failed to get committed offsets: Local: Timed out|` +
-	`Failed to get watermark offsets: Local: (?:Broker handle destroyed without termination|Timed out))"\}\n` +
-	`\nThe above exception was the direct cause of the following exception:\n\nTraceback.*\n(?: .*\n)*quixstreams.exceptions.assignment.PartitionAssignmentError`)
-
-// knownEnding is the cause, if the instance has ended as it does on Apache Kafka. There only a frozen node makes it time out.
-func (i *instance) knownEnding() string {
-	found := askedLostNode.FindSubmatch(i.said())
-	if found == nil || i.lostNode == "" || i.lostNode == "killed" && bytes.HasSuffix(found[1], []byte("Timed out")) {
-		return ""
-	}
-	return string(found[1])
-}
-
 func (r *rig) killEachNode() {
 	for _, n := range r.nodes {
-		r.failNode("killed", n.Kill)
+		n.Kill()
 		r.catchUp("%s is killed", n.Name)
 		r.startNodes(n)
 	}
@@ -79,7 +57,7 @@ func (r *rig) killEachNode() {
 
 func (r *rig) freezeEachNodeShortly() {
 	for _, n := range r.nodes {
-		n.Pause() // not by failNode: on Apache Kafka, Quix Streams outlives so short a freeze
+		n.Pause()
 		time.Sleep(shortFreeze)
 		n.Resume()
 		r.catchUp("%s was frozen", n.Name)
@@ -90,10 +68,7 @@ func (r *rig) freezeEachNodeShortly() {
 // freezeCoordinator wakes the node only once its clients have given up their requests, which it then finds.
 func (r *rig) freezeCoordinator() {
 	n := r.coordinator()
-	if log, err := os.Stat(r.instances[0].LogPath); err == nil {
-		r.saidBeforeFreeze = log.Size()
-	}
-	r.failNode("frozen", n.Pause)
+	n.Pause()
 	defer n.Resume()
 	frozen, count := time.Now(), r.soFar()
 	for _, i := range r.instances {
@@ -112,10 +87,9 @@ func (r *rig) freezeCoordinator() {
 	r.waitForNodes()
 }
 
-// delayedWorker is the log of a Connect worker that waited for the frozen node until it left its group by itself, or until it had
-// given up its session and its tasks.
+// delayedWorker is the log of a Connect worker that waited a minute for the frozen node, and so left its group by itself.
 // It then takes its former self for another worker, and holds its tasks back for five minutes in case that one returns.
-var delayedWorker = regexp.MustCompile(`(?s)(due to worker poll timeout has expired|Broker coordinator was unreachable for 3000ms.*due to request timeout).*with rebalance delay: 300000`)
+var delayedWorker = regexp.MustCompile(`(?s)due to worker poll timeout has expired.*with rebalance delay: 300000`)
 
 // restartDelayedWorker does so once.
 func (r *rig) restartDelayedWorker() {
@@ -124,8 +98,8 @@ func (r *rig) restartDelayedWorker() {
 		return
 	}
 	said, err := os.ReadFile(worker.LogPath)
-	if r.must(err); delayedWorker.Match(said[r.saidBeforeFreeze:]) {
-		r.shows("connect-worker-delays-its-tasks", "it has joined anew, and has no tasks")
+	if r.must(err); delayedWorker.Match(said) {
+		known.Shows(r.T, "connect-worker-delays-its-tasks", "it has joined anew, and has no tasks")
 		worker.Kill()
 		r.startAfresh(worker)
 		r.thawed = false
@@ -158,7 +132,8 @@ func (r *rig) coordinator() (found node) {
 	return found
 }
 
-func (r *rig) waitForAStableGroup() {
+// freezeInstance makes a zombie, which wakes in the middle of work that another instance has since done.
+func (r *rig) freezeInstance() {
 	r.ask("every instance to have partitions", func(ctx context.Context, admin *kadm.Client) error {
 		groups, err := admin.DescribeGroups(ctx, group)
 		if g := groups[group]; err == nil && (g.State != "Stable" || len(g.Members) != len(r.instances)) {
@@ -167,11 +142,6 @@ func (r *rig) waitForAStableGroup() {
 		return err
 	})
 	r.catchUp("the group is stable")
-}
-
-// freezeInstance makes a zombie, which wakes in the middle of work that another instance has since done.
-func (r *rig) freezeInstance() {
-	r.waitForAStableGroup()
 	sleeper := r.instances[0]
 	sleeper.Pause()
 	r.catchUp("%s is frozen", sleeper.Name)

@@ -143,7 +143,7 @@ func (c *crowdRun) gather(ctx context.Context, foreign []string) error {
 			}()
 		}
 		t := &till{client: name}
-		config := clients.Config{Brokers: []string{c.guardedSeed}, Topic: c.nameOf(history.Main), Log: c.logOf(ctx, name+"-consumer")}
+		config := clients.Config{Brokers: []string{c.guardedDoor}, Topic: c.nameOf(history.Main), Log: c.logOf(ctx, name+"-consumer")}
 		config.OnReport = func(r clients.Report) {
 			if r.Kind == clients.Event {
 				t.read(r.Partition, c.Now())
@@ -193,7 +193,7 @@ func (c *crowdRun) open(ctx context.Context, p *checkout, driver clients.Client)
 	}
 	config := clients.Config{Brokers: c.brokers(), Topic: topic, Settings: clients.Settings{"client.id": p.id}, Log: log}
 	if driver.Name == clients.Java.Name {
-		config.Brokers = []string{c.guardedSeed}
+		config.Brokers = []string{c.guardedDoor}
 	}
 	config.OnReport = func(report clients.Report) {
 		if number, err := strconv.Atoi(report.Key); err == nil && report.Kind == clients.Ack {

@@ -12,7 +12,6 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-	"sync/atomic"
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kadm"
@@ -155,7 +154,7 @@ func (s *session) startFeatures(p *phases, load Load) (err error) {
 	}
 	for _, library := range libraries {
 		a := s.newAuthor("scanner", library)
-		p.writers.Go(func() { a.scanAgainAndAgain(p, filepath.Join(load.Dir, featureMark+library.name+".log")) })
+		p.writers.Go(func() { a.scanAgainAndAgain(p) })
 	}
 	p.readers.Go(func() { s.followFeatures(p.life, true, nil) })
 	return nil
@@ -267,33 +266,19 @@ func (a *author) scan(life context.Context, client featureClient, topic string, 
 }
 
 // scanAgainAndAgain restores any partition from its start, or begins at any offset: in a transaction, at a marker or in a gap.
-func (a *author) scanAgainAndAgain(p *phases, logPath string) {
-	for restarted := false; a.scanWithOneClient(p, logPath, restarted); {
-		restarted = true
-	}
-}
-
-// scanWithOneClient reports whether the client was ended as seedless. One that replaces such a client scans even if writing is over.
-func (a *author) scanWithOneClient(p *phases, logPath string, mustScan bool) (seedless bool) {
+func (a *author) scanAgainAndAgain(p *phases) {
 	life, end := context.WithCancel(p.life)
 	defer end()
 	client, reached := a.library.open(life, a.role()), map[string]int64{}
-	var answeredAt atomic.Int64
-	go a.endIfSeedless(life, logPath, &answeredAt, end)
-	for life.Err() == nil && (mustScan || sleep(p.writing, scanInterval)) {
-		answeredAt.CompareAndSwap(0, int64(a.Now()))
+	for sleep(p.writing, scanInterval) {
 		topic := oneOf(a.random, a.untrimmedTopics()...)
 		partition, from := a.random.Int32N(topic.partitions), int64(0)
 		place := fmt.Sprint(topic.label, partition)
 		if a.random.IntN(2) == 0 {
 			from = a.random.Int64N(reached[place] + 1)
 		}
-		var done bool
-		_, reached[place], done = a.scan(life, client, topic.label, partition, from)
-		mustScan = mustScan && !done
-		answeredAt.Store(int64(a.Now()))
+		_, reached[place], _ = a.scan(life, client, topic.label, partition, from)
 	}
-	return life.Err() != nil && p.life.Err() == nil
 }
 
 // followFeatures reads every topic of the features as it is written, until life ends.

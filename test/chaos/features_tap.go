@@ -42,7 +42,6 @@ func (t *tap) recordCodes(q question, response kmsg.Response) {
 
 func (t *tap) recordCode(q question, code int16) {
 	q.entry.Code, q.entry.Node = code, t.session.nodeAt(t.address)
-	q.entry.ByDoor = t.session.isDoor(t.address)
 	_, q.entry.TLS = t.Conn.(*tls.Conn)
 	t.session.Record(q.entry)
 }

@@ -296,7 +296,6 @@ func (t *turn) shrinkTo(survivors int, length time.Duration) {
 func (t *turn) replaceAll() {
 	healthy := t.healthy()
 	heal := t.inflict(lossOfAll, history.Down, nil, func() { together(healthy, t.kill) })
-	t.allLostAt.Store(int64(t.Now()))
 	t.endure(func() { heal(func() { t.add(len(healthy)) }) })
 }
 

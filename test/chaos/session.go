@@ -51,24 +51,19 @@ type session struct {
 	*history.Recorder
 	seed    uint64
 	targets func() []target
-	// anySeed, if set, is an address that leads to any node, and guardedSeed one that leads to none that is silent.
-	anySeed, guardedSeed string
-	// seekersSeed is as anySeed, and records where it leads.
-	seekersSeed string
-	// doorName is where the doors' clients bootstrap, if there are doors.
-	doorName string
-	rack     string // of every reader, if the nodes have zones
+	// frontDoor, if set, is an address that leads to any node, and guardedDoor one that leads to none that is silent.
+	frontDoor, guardedDoor string
+	// seekersDoor is as frontDoor, and records where it leads.
+	seekersDoor string
+	rack        string // of every reader, if the nodes have zones
 	// featureLog takes the logs of the features' transactional franz-go clients.
 	featureLog io.Writer
 	security   *security
 	uncapped   bool // see Load
-	// allLostAt is when every node was last killed at once, or 0.
-	allLostAt atomic.Int64
 
 	ids       atomic.Int64 // of faults, connections and requests
 	producers atomic.Uint32
 	authors   atomic.Uint32 // the features' producers, which have numbers of their own
-	newcomers atomic.Uint32 // for eitherSeeds
 	takeovers atomic.Int64
 	starved   highest // the longest delay by the machine, in nanoseconds
 	// surging is when the latest surge ends, on the history's clock.
@@ -85,7 +80,7 @@ type session struct {
 	owned sync.Map
 	// advertisers has the name of the node at each advertised address, even once that has gone.
 	advertisers sync.Map
-	// ledTo has the advertised address to which a seed last led each caller's address.
+	// ledTo has the advertised address to which a door last led each caller's address.
 	ledTo sync.Map
 	// probes are waited for before the history is closed.
 	probes sync.WaitGroup
@@ -133,8 +128,8 @@ func anyBroker(targets []target) string {
 
 // seeds are the addresses that a client starts with.
 func (s *session) seeds() []string {
-	if s.anySeed != "" {
-		return []string{s.anySeed}
+	if s.frontDoor != "" {
+		return []string{s.frontDoor}
 	}
 	return s.brokers()
 }
@@ -150,7 +145,7 @@ type dialer func(ctx context.Context, network, address string) (net.Conn, error)
 
 var dialDirectly dialer = new(net.Dialer).DialContext
 
-// newClient makes a franz-go client with the recommended settings, unless its id calls it stock. When life ends it is cut off
+// newClient makes a franz-go client with the recommended settings. When life ends it is cut off
 // without a word, as by a crash.
 func (s *session) newClient(life context.Context, id string, dial dialer, options ...kgo.Opt) *kgo.Client {
 	client, err := kgo.NewClient(s.clientOptions(life, id, dial, options)...)
@@ -170,12 +165,8 @@ func (s *session) clientOptions(life context.Context, id string, dial dialer, op
 		}
 		return s.tap(s.security.encrypt(mortal{conn, context.AfterFunc(life, func() { conn.Close() })}), address, isOwn), nil
 	}
-	recommended, seeds := bench.RecommendedOptions(), s.eitherSeeds()
-	if isStock(id) {
-		recommended, seeds = nil, s.doorSeeds()
-	}
-	return slices.Concat(recommended, []kgo.Opt{
-		kgo.SeedBrokers(seeds...), kgo.ClientID(id), kgo.Dialer(tapped), kgo.WithContext(life),
+	return slices.Concat(bench.RecommendedOptions(), []kgo.Opt{
+		kgo.SeedBrokers(s.seeds()...), kgo.ClientID(id), kgo.Dialer(tapped), kgo.WithContext(life),
 		kgo.DisableClientMetrics(), kgo.Rack(s.rack), kgo.RecordPartitioner(kgo.ManualPartitioner()),
 		// A proxy accepts a connection before it knows whether it can pass it on.
 		kgo.AlwaysRetryEOF(),

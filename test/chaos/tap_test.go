@@ -19,7 +19,7 @@ import (
 func overhear(t *testing.T, request kmsg.Request, response kmsg.Response, earlier ...kmsg.Request) (entries []history.Entry) {
 	t.Helper()
 	dir := t.TempDir()
-	s, err := beginSession(Load{Dir: dir}, 0, 0)
+	s, err := beginSession(Load{Dir: dir}, 0)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -82,7 +82,7 @@ func TestTheTapTellsAcknowledgedCommitsFromRefusedOnes(t *testing.T) {
 
 func TestTheTapRecordsALongWaitForEachPartitionOfAFetchSession(t *testing.T) {
 	dir := t.TempDir()
-	s, err := beginSession(Load{Dir: dir}, 0, 0)
+	s, err := beginSession(Load{Dir: dir}, 0)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -129,7 +129,7 @@ func TestAnEventIsKnownByItsBytesAndByNoOthers(t *testing.T) {
 func FuzzTap(f *testing.F) {
 	commit := &kmsg.OffsetCommitRequest{Version: 9, Topics: []kmsg.OffsetCommitRequestTopic{{}}}
 	f.Add(kmsg.NewRequestFormatter(kmsg.FormatterClientID("java")).AppendRequest(nil, commit, 0), make([]byte, 16))
-	s, err := beginSession(Load{Dir: f.TempDir()}, 0, 0)
+	s, err := beginSession(Load{Dir: f.TempDir()}, 0)
 	if err != nil {
 		f.Fatal(err)
 	}

@@ -85,8 +85,7 @@ func TestToolsFindNothingToElectOrReassign(t *testing.T) {
 func TestToolsAreToldWhatIsNotSupported(t *testing.T) {
 	r := newRig(t, 1)
 	for _, command := range [][]string{
-		{"ConfigCommand", "--alter", "--entity-type", "clients", "--entity-name", "ledger", "--add-config", "controller_mutation_rate=10"},
-		{"ConfigCommand", "--alter", "--entity-type", "ips", "--entity-name", "127.0.0.1", "--add-config", "connection_creation_rate=10"},
+		{"ConfigCommand", "--alter", "--entity-type", "clients", "--entity-name", "ledger", "--add-config", "producer_byte_rate=1000"},
 		{"ConfigCommand", "--alter", "--entity-type", "groups", "--entity-name", "ledger", "--add-config", "consumer.session.timeout.ms=50000"},
 		{"DelegationTokenCommand", "--describe", "--command-config", os.DevNull},
 	} {
@@ -100,7 +99,7 @@ func TestToolsAreToldWhatIsNotSupported(t *testing.T) {
 
 // refusedTool returns all that a tool says, however it ends.
 func (r *rig) refusedTool(class string, args ...string) string {
-	cmd, err := KafkaTool(r.ctx, class, append([]string{"--bootstrap-server", strings.Join(r.seeds(), ",")}, args...)...)
+	cmd, err := KafkaTool(r.ctx, class, append([]string{"--bootstrap-server", strings.Join(r.brokers, ",")}, args...)...)
 	r.must(err)
 	said, _ := cmd.CombinedOutput() // some exit with 0 even so
 	return string(said)

@@ -17,6 +17,7 @@ import (
 
 	"driftlog/internal/tools/bench"
 	"driftlog/internal/tools/localcluster"
+	"driftlog/test/known"
 )
 
 // journal/sessions.md has this test's figures for each of these.
@@ -77,9 +78,9 @@ func testChurn(t *testing.T, s shape, fault string, able func(Client) bool) {
 				case !healed.IsZero() && time.Since(healed) > endsWithin:
 					t.Errorf("%s, and that was %v after the last pause", figure, time.Since(healed))
 				case !healed.IsZero():
-					r.shows("joins-never-meet", "%s", figure)
+					known.Shows(t, "joins-never-meet", "%s", figure)
 				case fault == "pause": // a live member may have put a question to the frozen node, or read from that alone
-					r.shows("dead-member-under-pauses", "%s", figure)
+					known.Shows(t, "dead-member-under-pauses", "%s", figure)
 				default:
 					t.Error(figure)
 				}

@@ -15,6 +15,7 @@ import (
 
 	"driftlog/internal/tools/localcluster"
 	"driftlog/internal/tools/localstore"
+	"driftlog/test/known"
 )
 
 const (
@@ -75,9 +76,9 @@ func TestGroupSharesATopicAndResumesFromItsCommits(t *testing.T) {
 
 // The node that dies leads a share of the partitions. Unless it is a member, it also owns a lane and is the group's coordinator.
 func TestClientsCarryOnAcrossANodesDeath(t *testing.T) {
-	carryOn := func(t *testing.T, s shape, victim role, able func(Client) bool) {
+	inEachRole(t, func(t *testing.T, s shape, victim role) {
 		const eventsPerSecond, acksPerPhase = 300, 1500
-		forEachClient(t, able, func(t *testing.T, client Client) {
+		forEachClient(t, anyClient, func(t *testing.T, client Client) {
 			r := newRigWithin(t, manyPartitionsFor(client), patienceWith(client), s)
 			consumer, producer := r.startConsumer(client, nil), r.startProducer(client, settingsAcrossADeath(client))
 			consumer.excused = excusedAcrossADeath(client)
@@ -94,7 +95,7 @@ func TestClientsCarryOnAcrossANodesDeath(t *testing.T) {
 			r.waitFor("the group to commit everything", r.committedToEnd)
 			r.stop(consumer) // which fails at any other error
 			if failures := consumer.all(Failure); len(failures) > 0 {
-				r.shows("old-franz-go-rejoins", "%s", failures[0].Error)
+				known.Shows(t, "old-franz-go-rejoins", "%s", failures[0].Error)
 			}
 			if client.Idempotent {
 				r.wantSendOrder(acks)
@@ -103,9 +104,7 @@ func TestClientsCarryOnAcrossANodesDeath(t *testing.T) {
 			}
 			r.wantResumeAtEnd(client)
 		})
-	}
-	inEachRole(t, func(t *testing.T, s shape, victim role) { carryOn(t, s, victim, anyClient) })
-	t.Run("door", func(t *testing.T) { carryOn(t, behindADoor, (*rig).coordinator, among("franz-go-1.18.1")) })
+	})
 }
 
 func TestBatchesKeepTheirCodec(t *testing.T) {

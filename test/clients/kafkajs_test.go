@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"driftlog/internal/tools/localcluster"
+	"driftlog/test/known"
 )
 
 // Nothing fails here. If one batch of a request were refused, KafkaJS would deal all its events to partitions
@@ -39,12 +40,10 @@ func TestAddingANodeCostsKafkaJSNoErrorAndNoDuplicate(t *testing.T) {
 }
 
 // After a timeout it asks for no Metadata, and sends the request again on the same connection. No living node hears from it.
-func TestKafkaJSLeavesAFrozenNode(t *testing.T) { inEachWay(t, testKafkaJSLeavesAFrozenNode) }
-
-func testKafkaJSLeavesAFrozenNode(t *testing.T, way shape) {
+func TestKafkaJSLeavesAFrozenNode(t *testing.T) {
 	forEachClient(t, among("kafkajs"), func(t *testing.T, client Client) {
 		const promised = 45 * time.Second
-		r := newRig(t, fewPartitions, way)
+		r := newRig(t, fewPartitions)
 		r.waitForEveryNodeToWork()
 		producer := r.startProducer(client, nil)
 		send := func(key string) (acked func() bool) {
@@ -63,20 +62,16 @@ func testKafkaJSLeavesAFrozenNode(t *testing.T, way shape) {
 			return acked() || time.Since(sentAt) > promised && strings.Contains(producer.log.String(), "timed out")
 		})
 		if !acked() {
-			r.shows("kafkajs-stays-at-frozen", "no ack after %v", time.Since(sentAt).Round(time.Second))
+			known.Shows(t, "kafkajs-stays-at-frozen", "no ack after %v", time.Since(sentAt).Round(time.Second))
 		}
 	})
 }
 
 // It commits after each partition's batch, and reads on only once that is answered.
 func TestAKafkaJSConsumerLeavesAFrozenCoordinator(t *testing.T) {
-	inEachWay(t, testAKafkaJSConsumerLeavesAFrozenCoordinator)
-}
-
-func testAKafkaJSConsumerLeavesAFrozenCoordinator(t *testing.T, way shape) {
 	forEachClient(t, among("kafkajs"), func(t *testing.T, client Client) {
 		const promised = 45 * time.Second
-		r := newRig(t, fewPartitions, way)
+		r := newRig(t, fewPartitions)
 		r.waitForEveryNodeToWork()
 		consumer, gzip := r.startConsumer(client, nil), Settings{"compression.type": "gzip"} // it cannot read franz-go's Snappy
 		r.waitToRead(r.produce(FranzGo, loadOf("early", eventsPerLoad), gzip), consumer)
@@ -86,7 +81,7 @@ func testAKafkaJSConsumerLeavesAFrozenCoordinator(t *testing.T, way shape) {
 		read := func() bool { return len(consumer.all(Event)) >= eventsPerLoad+len(acks) }
 		r.waitFor("the events to be read", func() bool { return read() || time.Since(ackedAt) > promised })
 		if !read() {
-			r.shows("kafkajs-stays-at-frozen", "it has read %d of %d events", len(consumer.all(Event)), eventsPerLoad+len(acks))
+			known.Shows(t, "kafkajs-stays-at-frozen", "it has read %d of %d events", len(consumer.all(Event)), eventsPerLoad+len(acks))
 			r.waitToRead(acks, consumer, r.startConsumer(client, nil)) // the fault must be in that one client
 		}
 	})

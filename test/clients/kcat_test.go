@@ -16,11 +16,7 @@ func TestKcatProducesAndResumesAcrossANodesDeath(t *testing.T) {
 		r := newRig(t, manyPartitions, s)
 		r.wantMatch(r.kcat("", "-L"), fmt.Sprintf(`topic "%s" with %d partitions`, r.name, manyPartitions))
 		r.wantKcatRoundTrip(loadOf("early", eventsPerLoad))
-		dead := victim(r)
-		dead.Kill()
-		// librdkafka dials its first seed while it is still adding the others. If that one has refused by then, all the
-		// brokers that it knows are down, and kcat exits before it has reached any node.
-		r.brokers = append(slices.DeleteFunc(r.brokers, func(seed string) bool { return seed == dead.KafkaAddr }), dead.KafkaAddr)
+		victim(r).Kill()
 		r.wantKcatRoundTrip(loadOf("late", eventsPerLoad))
 	})
 }
@@ -50,7 +46,7 @@ func (r *rig) wantKcatRoundTrip(load Load, producerArgs ...string) {
 
 func (r *rig) kcat(input string, args ...string) string {
 	r.Helper()
-	return r.run(exec.CommandContext(r.ctx, "kcat", append([]string{"-b", strings.Join(r.seeds(), ",")}, args...)...), input)
+	return r.run(exec.CommandContext(r.ctx, "kcat", append([]string{"-b", strings.Join(r.brokers, ",")}, args...)...), input)
 }
 
 // run returns what a command printed, and fails the test unless it exits with 0.

@@ -27,7 +27,6 @@ import (
 
 var (
 	otherBrokers = flag.String("brokers", "", "test the tests: run them against these brokers, such as Apache Kafka's")
-	allByDoor    = flag.Bool("door", false, "send every client and tool through a door; tests of how nodes steer direct clients then fail")
 	otherBuild   = flag.String("driftlog", "", "test the tests: run them against this binary, such as one from before a fix")
 )
 
@@ -73,7 +72,6 @@ type rig struct {
 	firstNodes int
 	nodeFlags  []string
 	storeURL   string    // if the cluster is not a new one
-	door       bool      // which drivers and tools go through, but not the admin client
 	security   []kgo.Opt // for the admin client
 }
 
@@ -88,7 +86,7 @@ func newRigWithin(t *testing.T, partitions int, limit time.Duration, options ...
 	t.Parallel()
 	ctx, cancel := context.WithTimeout(t.Context(), limit)
 	t.Cleanup(cancel)
-	r := &rig{T: t, ctx: ctx, partitions: partitions, firstNodes: nodes, door: *allByDoor, name: fmt.Sprintf("payments-%d-%d", os.Getpid(), rigCount.Add(1))}
+	r := &rig{T: t, ctx: ctx, partitions: partitions, firstNodes: nodes, name: fmt.Sprintf("payments-%d-%d", os.Getpid(), rigCount.Add(1))}
 	for _, option := range options {
 		option(r)
 	}
@@ -118,7 +116,7 @@ func newRigWithin(t *testing.T, partitions int, limit time.Duration, options ...
 func (r *rig) startCluster() {
 	var err error
 	r.cluster, err = localcluster.Start(r.ctx, localcluster.Config{
-		Binary: cmp.Or(*otherBuild, driftlog), Dir: r.TempDir(), Nodes: r.firstNodes, InMemory: true, Door: r.door, Node: localcluster.Options{Flags: r.nodeFlags},
+		Binary: cmp.Or(*otherBuild, driftlog), Dir: r.TempDir(), Nodes: r.firstNodes, InMemory: true, Node: localcluster.Options{Flags: r.nodeFlags},
 		Latency: localstore.Span{Min: 30 * time.Millisecond, Max: 150 * time.Millisecond}, StoreURL: r.storeURL,
 	})
 	r.must(err)
@@ -129,9 +127,6 @@ func (r *rig) startCluster() {
 		}
 		for _, node := range r.cluster.Nodes() {
 			r.logIfFailed(node.Name, node.LogTail())
-		}
-		for _, door := range r.cluster.Doors() {
-			r.logIfFailed(door.Name, door.LogTail())
 		}
 	})
 }

@@ -139,7 +139,7 @@ func (r *rig) tool(class string, args ...string) string {
 
 func (r *rig) toolWithInput(input, class string, args ...string) string {
 	r.Helper()
-	cmd, err := KafkaTool(r.ctx, class, append(args, "--bootstrap-server", strings.Join(r.seeds(), ","))...)
+	cmd, err := KafkaTool(r.ctx, class, append(args, "--bootstrap-server", strings.Join(r.brokers, ","))...)
 	r.must(err)
 	return r.run(cmd, input)
 }

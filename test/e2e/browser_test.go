@@ -124,7 +124,7 @@ func TestEventsAreSoughtAndHostileOnesShownAsTextInABrowser(t *testing.T) {
 	must(t, payments.producer(d.brokers()).ProduceSync(ctx, events...).FirstErr())
 	commitAll(ctx, t, admin(t, d.brokers()), hostile, payments, 1)
 
-	page := openTab(ctx, t, d.printed(`(?m)(http://[0-9.:]+)$`)[0])
+	page := openTab(ctx, t, d.printed(`(http://\S+)`)[0])
 	page.click("#topics .link")
 	page.comesTo(`text("#events tr:last-child summary").startsWith("<img src=x") && text("#groups td").startsWith("<img src=x")`)
 	page.comesTo(`!$("main img, main script") && document.title == "Driftlog" && $("#demo").hidden`)
@@ -140,10 +140,4 @@ func TestEventsAreSoughtAndHostileOnesShownAsTextInABrowser(t *testing.T) {
 	page.fillIn("time", "2027-01-31T12:19:30")
 	page.click("#seek .primary")
 	page.comesTo(`text("#events summary") == "payment 20"`)
-
-	_, err := admin(t, d.brokers()).DeleteGroup(ctx, hostile)
-	must(t, err)
-	page.click("#audit-newest")
-	page.comesTo(`text("#audit-records summary").startsWith("group.delete <img src=x") && !$("main img, main script")`)
-	page.screenshot("audit")
 }

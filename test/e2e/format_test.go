@@ -33,13 +33,10 @@ const (
 var presentFixture = fmt.Sprintf("testdata/format-%d.zip", format.Newest)
 
 func fixtureEvents(v format.Version) int64 {
-	switch v {
-	case 1:
+	if v == format.Oldest {
 		return fixturePartitions * fixtureOffsets
-	case 2:
-		return fixturePartitions * (fixtureOffsets + fixtureCrowd)
 	}
-	return fixtureEvents(2) + fixtureSmallTopicsOffsets
+	return fixturePartitions * (fixtureOffsets + fixtureCrowd)
 }
 
 func fixtureEvent(partition int32, offset int64) *kgo.Record {
@@ -79,12 +76,7 @@ func TestBucketsOfEveryFormatSoFarAreReadAndCarriedOn(t *testing.T) {
 			for i := range int64(fixturePartitions * fixtureOffsets) {
 				payments.acknowledge(fixtureEvent(int32(i%fixturePartitions), i/fixturePartitions))
 			}
-			// First: in a minute the groups may be found to have expired.
-			wantFixtureCommit(ctx, t, cluster, fixtureGroup, fixtureTopic, fixturePartitions-1, fixtureCommit)
-			added := int64(2 * fixturePartitions)
-			if version >= 3 {
-				added += finishFixtureWork(ctx, t, cluster)
-			}
+			wantFixtureCommit(ctx, t, cluster)    // first: in a minute the group may be found to have expired
 			payments.ends(ctx, cluster.Brokers()) // once there are owners, the console reads a pack at its first try
 			page, err := get(ctx, "http://"+cluster.Nodes()[0].HTTPAddr+"/api/events?topic=payments&partition=0&offset=0")
 			if strings.Count(page, `"Offset"`) != fixtureOffsets {
@@ -96,20 +88,20 @@ func TestBucketsOfEveryFormatSoFarAreReadAndCarriedOn(t *testing.T) {
 			payments.produce(ctx, cluster.Brokers(), fixturePartitions)
 			payments.audit(ctx, cluster.Brokers())
 			cluster.KillNodes()
-			wantSoundBucket(ctx, t, storeURL, fixtureEvents(format.Version(version))+added)
+			wantSoundBucket(ctx, t, storeURL, fixtureEvents(format.Version(version))+2*fixturePartitions)
 		})
 	}
 }
 
-func wantFixtureCommit(ctx context.Context, t *testing.T, cluster *localcluster.Cluster, group, topic string, partition int32, want int64) {
+func wantFixtureCommit(ctx context.Context, t *testing.T, cluster *localcluster.Cluster) {
 	client := admin(t, cluster.Brokers())
 	var commits kadm.OffsetResponses
 	eventually(ctx, t, func() (err error) { // until the lanes have an owner
-		commits, err = client.FetchOffsets(ctx, group)
+		commits, err = client.FetchOffsets(ctx, fixtureGroup)
 		return err
 	})
-	if commit, _ := commits.Lookup(topic, partition); commit.At != want {
-		t.Errorf("the commit of %s is %+v", group, commit)
+	if commit, _ := commits.Lookup(fixtureTopic, fixturePartitions-1); commit.At != fixtureCommit {
+		t.Errorf("the commit is %+v", commit)
 	}
 }
 

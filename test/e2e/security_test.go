@@ -41,12 +41,6 @@ type secured struct {
 
 func startSecured(t *testing.T, flags ...string) *secured {
 	s := &secured{t: t, ctx: begin(t)}
-	s.start(flags...)
-	return s
-}
-
-func (s *secured) start(flags ...string) {
-	t := s.t
 	var err error
 	s.ca, err = localca.New(t.TempDir())
 	must(t, err)
@@ -57,6 +51,7 @@ func (s *secured) start(flags ...string) {
 	must(t, err)
 	_, err = s.AddNodes(s.ctx, 2)
 	must(t, err)
+	return s
 }
 
 func (s *secured) issue(name string) localca.Issued {

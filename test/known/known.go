@@ -5,10 +5,8 @@
 //	Harm: data, access or service
 //	Tests: the tests that may show it, parted by commas
 //	Symptom: the one symptom
-//	Door: only if a door ends it, the tests that show so (the slow ones when they are given -door)
 //
-//	For a user: what happens, when, and what to do about it. docs/known-issues.md has the first sentence,
-//	and the last one too if the harm is to data or access.
+//	What docs/known-issues.md tells a user: what happens, when, and what to do about it.
 //
 // A listed test asserts the right behaviour, as any other does. Where it meets exactly the listed symptom, it calls Shows
 // in place of t.Error. So it may pass or show that symptom, and whatever else goes wrong still fails it.
@@ -50,17 +48,13 @@ type Bug struct {
 	// Tests are the top-level tests that may show the symptom, or "make TARGET".
 	Tests   []string
 	Symptom string
-	// Door is as Tests, and empty unless only direct clients meet the bug. No test excuses it through a door.
-	Door []string
 	// Issue is Markdown, with links from docs/.
 	Issue string
-
-	path string
 }
 
 var (
 	bugPath = regexp.MustCompile(`^bugs/\d{3}-(.+)\.txt$`)
-	bugText = regexp.MustCompile(`^Harm: (data|access|service)\nTests: (.+)\nSymptom: (.+)\n(?:Door: (.+)\n)?\n((?s).+)\n$`)
+	bugText = regexp.MustCompile(`^Harm: (data|access|service)\nTests: (.+)\nSymptom: (.+)\n\n((?s).+)\n$`)
 )
 
 func mustRead(files fs.FS) (bugs []Bug) {
@@ -71,11 +65,7 @@ func mustRead(files fs.FS) (bugs []Bug) {
 		if err != nil || name == nil || fields == nil {
 			panic("test/known/" + path + " is not named or laid out as known.go says")
 		}
-		bug := Bug{Name: name[1], Harm: Harm(fields[1]), Tests: strings.Split(fields[2], ", "), Symptom: fields[3], Issue: fields[5], path: path}
-		if fields[4] != "" {
-			bug.Door = strings.Split(fields[4], ", ")
-		}
-		bugs = append(bugs, bug)
+		bugs = append(bugs, Bug{name[1], Harm(fields[1]), strings.Split(fields[2], ", "), fields[3], fields[4]})
 	}
 	return bugs
 }

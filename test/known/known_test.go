@@ -1,46 +1,51 @@
 package known
 
 import (
+	"flag"
 	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 	"testing"
-
-	"driftlog/test/docs/generated"
 )
 
-const root = "../.."
+const (
+	root = "../.."
+	page = root + "/docs/known-issues.md"
+)
 
-func TestTheKnownIssuesPageIsCurrent(t *testing.T) {
-	var text string
+const pageOpening = `# Known issues
+
+<!-- Generated from test/known/bugs by "go test ./test/known -rewrite-page". -->
+
+These bugs are open, worst first. Each has a test that is expected to fail, or a longer run outside CI that shows it.
+Its file in [test/known/bugs](../test/known/bugs) names those.
+`
+
+var rewrite = flag.Bool("rewrite-page", false, "write "+page+" from bugs/")
+
+func TestThePageHasTheSameKnownIssues(t *testing.T) {
+	want := pageOpening
 	for _, section := range []struct {
 		harm  Harm
 		title string
 	}{{Data, "Lost, repeated or reordered data"}, {Access, "Access"}, {Service, "Stalls, errors and limits"}} {
-		text += "\n## " + section.title + "\n"
+		want += "\n## " + section.title + "\n"
 		for _, bug := range All() {
 			if bug.Harm == section.harm {
-				text += fmt.Sprintf("\n### [%s](../test/known/%s)\n%s\n", bug.Name, bug.path, bug.entry())
+				want += fmt.Sprintf("\n### %s\n\n%s\n", bug.Name, bug.Issue)
 			}
 		}
 	}
-	generated.Check(t, "docs/known-issues.md", text)
-}
-
-// entry says what happens and, for a bug that harms data or access, what to do.
-func (b Bug) entry() string {
-	sentences := strings.SplitAfter(strings.ReplaceAll(b.Issue, "**", ""), ". ")
-	text := strings.TrimSpace(sentences[0])
-	if b.Harm != Service && len(sentences) > 1 {
-		text += " " + sentences[len(sentences)-1]
+	if *rewrite {
+		if err := os.WriteFile(page, []byte(want), 0o644); err != nil {
+			t.Fatal(err)
+		}
 	}
-	if len(b.Door) > 0 {
-		text += " *Direct clients only.*"
+	if got, err := os.ReadFile(page); string(got) != want {
+		t.Error("docs/known-issues.md is out of date: run go test ./test/known -rewrite-page", err)
 	}
-	return text
 }
 
 func TestTheReadmeNamesEachBugThatHarmsData(t *testing.T) {
@@ -79,7 +84,7 @@ func TestEachOpenBugHasATestThatCanShowIt(t *testing.T) {
 			t.Errorf("%s is listed twice, or no test names it", bug.Name)
 		}
 		listed[bug.Name] = true
-		for _, test := range slices.Concat(bug.Tests, bug.Door) {
+		for _, test := range bug.Tests {
 			declaration := "\nfunc " + test + "("
 			if target, isTarget := strings.CutPrefix(test, "make "); isTarget {
 				declaration = "\n.PHONY: " + target + "\n"

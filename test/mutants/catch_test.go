@@ -46,7 +46,7 @@ func changedFiles(t *testing.T) []string {
 	return strings.Fields(string(output))
 }
 
-// TestEveryMutantIsCaught prints the table in README.md.
+// TestEveryMutantIsCaught prints the table in docs/testing.md.
 func TestEveryMutantIsCaught(t *testing.T) {
 	var all []mutant
 	var simulations []string
@@ -115,7 +115,7 @@ func goTest(t *testing.T, overlay string, args ...string) string {
 	return string(output)
 }
 
-// firstFailingTest builds and runs nothing past that test. It begins with the one that last caught the mutant, and then with the mutated package.
+// firstFailingTest builds and runs nothing past that test. It begins with the mutated package, as the likeliest.
 func (m mutant) firstFailingTest(t *testing.T, overlay string) string {
 	packages, mutated, tests := slices.Clone(unitTests), m.firstPackage(), ""
 	if m.caughtBy != "" {
@@ -123,30 +123,10 @@ func (m mutant) firstFailingTest(t *testing.T, overlay string) string {
 	} else if i := slices.Index(packages, mutated); i > 0 {
 		packages = slices.Insert(slices.Delete(packages, i, i+1), 0, mutated)
 	}
-	try := func(name, tests string) []string {
-		return failedTest.FindStringSubmatch(goTest(t, overlay, "-failfast", "-run="+tests, name))
-	}
-	if last := m.lastCaughtBy(t); last != "" && m.caughtBy == "" {
-		if i := slices.IndexFunc(packages, func(name string) bool { return hasTest(name, last) }); i >= 0 && try(packages[i], "^"+last+"$") != nil {
-			return last
-		}
-	}
 	for _, name := range packages {
-		if match := try(name, tests); match != nil {
+		if match := failedTest.FindStringSubmatch(goTest(t, overlay, "-failfast", "-run="+tests, name)); match != nil {
 			return match[1]
 		}
-	}
-	return ""
-}
-
-// lastCaughtBy is the unit test in the mutant's row of the documented table, if it has one. That only saves a search, so it may be out of date.
-func (m mutant) lastCaughtBy(t *testing.T) string {
-	page, err := os.ReadFile(filepath.Join(root, "test", "mutants", "README.md"))
-	if err != nil {
-		t.Fatal(err)
-	}
-	if row := regexp.MustCompile(`(?m)^\| ` + regexp.QuoteMeta(m.name) + ` \|.*\| .(Test\w+). \|$`).FindSubmatch(page); row != nil {
-		return string(row[1])
 	}
 	return ""
 }

@@ -44,8 +44,7 @@ type rig struct {
 	sizes                    []int
 	soakTime                 time.Duration
 	overrides                []string
-	verbose, door            bool
-	struck                   trouble // by a fault, which the load is not blamed for
+	verbose                  bool
 	misses                   *misses // which copies of a rig share
 
 	*localcluster.Cluster
@@ -96,7 +95,7 @@ func (r *rig) startStore(ctx context.Context, storeCores []int, options localclu
 		options.Flags = append(slices.Clip(options.Flags), aLaneEach)
 	}
 	r.Cluster, err = localcluster.Start(ctx, localcluster.Config{
-		Binary: r.binary, Dir: dir, InMemory: true, Latency: localstore.DefaultLatency, Door: r.door,
+		Binary: r.binary, Dir: dir, InMemory: true, Latency: localstore.DefaultLatency,
 		Node: options, Store: localcluster.Options{CPUs: storeCores},
 	})
 	return err
@@ -118,14 +117,7 @@ func (r *rig) startNodes(ctx context.Context) (err error) {
 	r.admin = kadm.NewClient(r.client)
 	nodes := len(r.Nodes())
 	_, err = await(ctx, patience, func() bool { return r.sum("driftlog_members") == float64(nodes*nodes) })
-	if err != nil || !r.door {
-		return err
-	}
-	door, err := r.NewDoor(0)
-	if err != nil {
-		return err
-	}
-	return door.Restart(ctx)
+	return err
 }
 
 func (r *rig) stop() {
@@ -186,7 +178,7 @@ func (r *rig) bench(ctx context.Context, disturb func(context.Context) error, ch
 	if err != nil {
 		return nil, err
 	}
-	target := bench.Target{Brokers: r.Seeds(), Disturb: disturb}
+	target := bench.Target{Brokers: r.Brokers(), Disturb: disturb}
 	for _, node := range r.Running() {
 		target.Meters = append(target.Meters, bench.MetricsMeter(node.HTTPAddr))
 	}

@@ -11,7 +11,7 @@ import (
 const sameWithin = 1 + allowedRise
 
 // A knownMiss is a target of time that one scenario does not meet yet. It is judged and printed as any other, but does not
-// fail the run. No wrong answer, failed append or crash is a target, so none can be excused.
+// fail the run. docs/scenarios.md lists them. No wrong answer, failed append or crash is a target, so none can be excused.
 type knownMiss struct{ scenario, target string }
 
 var knownMisses = map[knownMiss]string{

@@ -50,7 +50,6 @@ func (w *world) administer() {
 func (n *node) planChange(name string) catalog.Plan {
 	topic, retention := n.TopicByName(name), n.withCleaning(n.someRetention())
 	switch {
-	case topic == nil && n.sparesName(name):
 	case topic == nil:
 		history := must(n.catalog.LookBack(background, name, n.view().PlacedSlots))
 		placed, slots := history.Placed(n.view().PlacedSlots), n.catalog.Snapshot()

@@ -29,7 +29,7 @@ func (w *world) audit() (report *verify.Report, states []*fold.State) {
 		states = append(states, follower.State())
 	}
 	states = w.finishMoves(states)
-	for _, p := range w.truth.keptPartitions() {
+	for _, p := range w.truth.partitions() {
 		w.auditPartition(p, states)
 	}
 	for _, c := range w.groups {
@@ -121,8 +121,8 @@ func (w *world) garbage() string {
 			return leftover
 		}
 	}
-	for _, p := range w.truth.keptPartitions() {
-		l, settings := w.truth.log(p), w.truth.catalog.Kept(p.Topic).Settings
+	for _, p := range w.truth.partitions() {
+		l, settings := w.truth.log(p), w.truth.catalog.TopicByID(p.Topic).Settings
 		if settings.Deletes && settings.RetentionMillis >= 0 && l.start < l.end {
 			return fmt.Sprintf("%v keeps offsets %d to %d beyond %v", p, l.start, l.end, time.Duration(settings.RetentionMillis)*ms)
 		}

@@ -229,9 +229,9 @@ func (w *world) uncleaned() string {
 	if hints := w.bucket.under(format.SparsePrefix); w.compaction != nil && len(hints) > 0 {
 		return hints[0].Key + " is still there"
 	}
-	for _, p := range w.truth.keptPartitions() {
+	for _, p := range w.truth.partitions() {
 		l, seen := w.truth.log(p), map[string]bool{}
-		if !w.truth.catalog.Kept(p.Topic).Settings.Cleaning.On {
+		if !w.truth.catalog.TopicByID(p.Topic).Settings.Cleaning.On {
 			continue
 		} else if l.asSent() < l.end {
 			return fmt.Sprintf("%v is cleaned up to %d of %d", p, l.asSent(), l.end)

@@ -227,7 +227,7 @@ var PathNames = [rarePaths]string{
 	lanesStale:            "no checkpoint can be written for long",
 	oneNodeLeft:           "one node is left, and can put nothing",
 	appendsThrottled:      "appends wait for room",
-	flushPaired:           "a flush is put with copies",
+	flushPaired:           "a flush is put as a pair",
 	outOfRangeConfirmed:   "an offset is out of range",
 	outOfRangeWithdrawn:   "an offset only seemed out of range",
 	timeFound:             "an event is found by its time",

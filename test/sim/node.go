@@ -320,7 +320,6 @@ func (n *node) TopicByUUID(id [16]byte) *catalog.Topic { return n.catalog.Snapsh
 func (n *node) AllTopics() []*catalog.Topic            { return n.catalog.Snapshot().Topics() }
 
 func (n *node) TopicByID(id format.TopicID) *catalog.Topic { return n.catalog.Snapshot().TopicByID(id) }
-func (n *node) TopicTrashed(id format.TopicID) bool        { return n.catalog.Snapshot().Trashed(id) }
 func (n *node) TopicDeleted(id format.TopicID) bool        { return n.catalog.Snapshot().Deleted(id) }
 
 func (n *node) Retention(id format.TopicID) archive.Retention {

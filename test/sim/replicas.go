@@ -45,8 +45,7 @@ func (n *node) tendReplicas() {
 func (s *replicaShell) Now() time.Duration          { return s.clock() }
 func (s *replicaShell) View() *routing.View         { return s.view() }
 func (s *replicaShell) StoreLatency() time.Duration { return s.scenario.latency.most + s.drag.store }
-func (s *replicaShell) Changed(format.LaneID)       {} // no fetch waits
-func (s *replicaShell) Grew([]format.Run)           {}
+func (s *replicaShell) Changed()                    {} // no fetch waits
 func (s *replicaShell) Tend()                       { s.tendNow.raise() }
 
 func (s *replicaShell) SetFed(id format.LaneID, fed bool) {

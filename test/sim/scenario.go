@@ -101,7 +101,7 @@ func (w *world) drawScenario() scenario {
 		clientDelay: oneOf(w, 2*ms, 40*ms), appendGap: oneOf(w, 60*ms, 200*ms, 200*ms, 1000*ms),
 		limits: lane.Limits{
 			Limits: chain.Limits{
-				FlushInterval: oneOf(w, 5*ms, 23*ms, 100*ms), Window: oneOf(w, 1, 2, 4, 64), SegmentBytes: oneOf(w, oneBatchBytes, 8<<20),
+				FlushInterval: oneOf(w, 5*ms, 23*ms, 100*ms), Window: oneOf(w, 1, 2, 4, 64), SegmentBytes: oneOf(w, 200, 8<<20),
 			},
 			Spills: lane.DefaultLimits.Spills, RouteBytes: oneOf(w, 300, 1<<20, 1<<20),
 		},

@@ -63,15 +63,6 @@ type mix struct {
 
 // RunTransactions simulates a cluster with transactional producers and read_committed readers beside its other clients.
 func RunTransactions(seed uint64, trace io.Writer) (TransactionCoverage, error) {
-	w := drawTransactions(seed, trace)
-	_, err := w.run(seed, w.playTransactions)
-	if err != nil {
-		err = fmt.Errorf("%w\n\t%+v", err, w.transactions.mix)
-	}
-	return w.transactions.reached, err
-}
-
-func drawTransactions(seed uint64, trace io.Writer) *world {
 	const stream = 16
 	w := &world{Rand: rand.New(rand.NewPCG(seed, stream)), tracer: trace, faulty: true, loaded: true}
 	w.scenario = w.drawScenario()
@@ -99,7 +90,11 @@ func drawTransactions(seed uint64, trace io.Writer) *world {
 		m.jobs, s.limits.Bounds = min(m.jobs, 2), format.DefaultBounds
 	}
 	w.transactions = &transactions{mix: m, producerIDs: 1 << 20, ledger: newLedger()}
-	return w
+	_, err := w.run(seed, w.playTransactions)
+	if err != nil {
+		err = fmt.Errorf("%w\n\t%+v", err, m)
+	}
+	return w.transactions.reached, err
 }
 
 func (w *world) playTransactions() {

@@ -93,7 +93,7 @@ func (j *job) tend() {
 	if len(partitions) == 0 {
 		return
 	}
-	if j.consumes && (j.input == nil || j.truth.catalog.TopicByID(j.input.partition.Topic) == nil) {
+	if j.consumes && (j.input == nil || j.truth.catalog.Deleted(j.input.partition.Topic)) {
 		j.input = &input{partition: oneOf(j.world, partitions...)}
 	}
 	if j.consumes && j.chance(0.5) {
@@ -433,7 +433,7 @@ func (k *worker) add(x *txn, place part.Place) bool {
 // produce sends a partition's batches, several at once, until they are acknowledged.
 func (k *worker) produce(x *txn, p format.Partition) {
 	for ; !x.stopped; k.wait(retryBackoff) {
-		if k.truth.catalog.TopicByID(p.Topic) == nil {
+		if k.truth.catalog.Deleted(p.Topic) {
 			k.refuse(x, errDeleted, false)
 			return
 		}

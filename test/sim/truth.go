@@ -36,8 +36,7 @@ type truth struct {
 }
 
 type trueChain struct {
-	trash format.Trash
-	next  format.Position
+	next format.Position
 	// closingSeals has the key of each.
 	closingSeals map[string]bool
 	openedAt     map[format.Epoch]time.Duration
@@ -127,10 +126,8 @@ func (l *log) bytesFrom(offset int64) int64 {
 }
 
 // partitions returns those that exist, in order.
-func (t *truth) partitions() []format.Partition { return partitionsOf(t.catalog.Topics()) }
-
-func partitionsOf(topics []*catalog.Topic) (all []format.Partition) {
-	for _, topic := range topics {
+func (t *truth) partitions() (all []format.Partition) {
+	for _, topic := range t.catalog.Topics() {
 		for index := range topic.Partitions() {
 			all = append(all, format.Partition{Topic: topic.ID, Index: index})
 		}
@@ -179,15 +176,9 @@ func (t *truth) catalogGrew(slot *format.CatalogSlot) {
 	for _, change := range slot.Changes {
 		t.tracef("truth: catalog slot %d has action %d on topic %d %v %v", slot.Slot, change.Action, change.Topic, change.Lanes, change.Overrides)
 		switch change.Action {
-		case format.TrashTopic:
-			t.trash.count(topicTrashed, true)
-		case format.PurgeTopic:
-			t.trash.count(topicPurged, true)
-		case format.RestoreTopic:
-			t.restored(change.Topic)
 		case format.CreateTopic:
+			t.reuseName(change.Name)
 			t.topics[change.Topic] = &topicHistory{name: change.Name}
-			t.giveName(change.Topic)
 			fallthrough
 		case format.ConfigureTopic:
 			t.topics[change.Topic].configure(must(catalog.ParseSettings(change.Overrides)), t.now)
@@ -226,7 +217,6 @@ func (t *truth) advance(id format.LaneID) {
 }
 
 func (t *truth) fold(segment *format.Segment, body []byte) {
-	t.checkTrash(segment, body)
 	for _, run := range segment.Runs {
 		for data := body[:run.Bytes]; len(data) > 0; data = data[len(batch.First(data)):] {
 			t.append(run.Partition, batch.First(data), ownerID{segment.Lane, segment.At.Epoch})
@@ -268,22 +258,18 @@ func (t *truth) retainsAnyOf(key string) bool {
 }
 
 func (t *truth) arrive(p format.Partition, on format.LaneID) {
-	trashed := t.chain(on).trash.Has(p.Topic)
-	t.trash.count(movedInTrash, trashed)
-	if t.log(p).lane = on; t.topics[p.Topic].nameReused && !trashed {
+	if t.log(p).lane = on; t.topics[p.Topic].nameReused {
 		t.failf("resurrected: %v comes to lane %d after another topic has taken its name", p, on)
 	}
 }
 
-// giveName checks that no lane could put what is meant for a topic into another that has had its name.
-func (t *truth) giveName(to format.TopicID) {
-	for id, topic := range t.topics {
-		if topic.name == t.topics[to].name {
-			topic.nameReused = id != to
-		}
+// reuseName checks that no lane could put what is meant for a new topic into an earlier one.
+func (t *truth) reuseName(name string) {
+	for _, topic := range t.topics {
+		topic.nameReused = topic.nameReused || topic.name == name
 	}
 	for _, p := range slices.SortedFunc(maps.Keys(t.logs), format.Partition.Compare) {
-		if l := t.logs[p]; l.lane != noLane && t.topics[p.Topic].nameReused && !t.chain(l.lane).trash.Has(p.Topic) {
+		if l := t.logs[p]; l.lane != noLane && t.topics[p.Topic].nameReused {
 			t.failf("resurrected: the name of %v is taken while lane %d still holds it", p, l.lane)
 		}
 	}

@@ -35,8 +35,6 @@ type Node struct {
 	Address string
 	Host    *network.Host
 	Options []Option
-	// Login is for the HTTP port of a secured node, as "user:password@".
-	Login string
 
 	cluster  *Cluster
 	http     string
@@ -192,7 +190,7 @@ func (n *Node) CutFromStore() (heal func()) {
 // Get asks the node's HTTP port. The status is 0 if there is no answer within a second.
 func (n *Node) Get(path string) (status int, body string) {
 	client := http.Client{Timeout: time.Second, Transport: &http.Transport{DialContext: n.cluster.rig.Dial, DisableKeepAlives: true, DisableCompression: true}}
-	response, err := client.Get("http://" + n.Login + n.http + path)
+	response, err := client.Get("http://" + n.http + path)
 	if err != nil {
 		return 0, err.Error()
 	}

@@ -73,23 +73,6 @@ func Flaky(share float64) Fault {
 	}
 }
 
-// OneWriteASecond refuses a change to a key within a second of the last, as Google does.
-func OneWriteASecond() Fault {
-	var mu sync.Mutex
-	last := map[string]time.Time{}
-	return func(r Request, fate *Fate) {
-		mu.Lock()
-		defer mu.Unlock()
-		switch {
-		case r.Op == store.Get || r.Op == store.List:
-		case time.Since(last[r.Key]) < time.Second:
-			fate.Err, fate.Lands = store.ErrKeyBusy, false
-		default:
-			last[r.Key] = time.Now()
-		}
-	}
-}
-
 func newStore() *Store { return &Store{Objects: driver.NewMemory(), faults: map[*Fault]bool{}} }
 
 // Fault applies to the requests that are sent until it is healed. It is called from many goroutines.

@@ -17,7 +17,7 @@ const (
 	stalledMargin, linkMargin, workMargin = 300 * time.Millisecond, 50 * time.Millisecond, 100 * time.Millisecond
 	// A round trip to a peer that takes queueMargin has waited for a processor or a link.
 	queueMargin = linkMargin / 5
-	// If that, its ticks or its appends wait, and the node gets one part in busyShare of its processors' time, it is busy, and not starved.
+	// If that or its ticks wait, and the node gets one part in busyShare of its processors' time, it is busy, and not starved.
 	busyShare = 4
 )
 
@@ -42,8 +42,6 @@ type window struct {
 	echoes        map[format.NodeID]echoes
 	// full says that the node has held appends back, and starved that it alone can get its lane neither from the owner nor from the store.
 	full, starved bool
-	// queued says that appends have waited at its gate for a processor.
-	queued bool
 
 	// These are as the window began, or at the last tick.
 	began, computed       time.Duration
@@ -96,15 +94,9 @@ func (j *Judge) observeDelays() {
 	if work.Store.Claims != w.claims {
 		w.claims, w.puts = work.Store.Claims, append(w.puts, work.Store.LastClaim)
 	}
-	// With a pressed gate the queue only follows from appends that are late anyway. All queues that last count alike, so a flood makes nobody late.
-	var queued time.Duration
-	if !work.Pressed {
-		queued = min(work.Queued, delayWindow)
-	}
 	if took := work.Clients.AppendTook; took > 0 {
-		w.appends = append(w.appends, took+queued)
+		w.appends = append(w.appends, took)
 	}
-	w.queued = w.queued || queued > workMargin
 	if work.Clients.Appending {
 		w.waited += work.Awake
 	}
@@ -131,7 +123,7 @@ func (j *Judge) closeWindow() {
 	}
 	copy(w.rates[1:], w.rates[:])
 	w.rates[0] = moved * 1000 / length.Milliseconds()
-	busy := busyShare*(j.work.Computed-w.computed) >= length && (own.Link >= queueMargin || own.Stalled > stalledMargin || w.queued)
+	busy := busyShare*(j.work.Computed-w.computed) >= length && (own.Link >= queueMargin || own.Stalled > stalledMargin)
 	own.Rate, own.Latency = slices.Max(w.rates[:]), j.work.Store.Latency
 	j.window = window{
 		began: j.now, computed: j.work.Computed, claims: w.claims, moved: j.work.Moved, stored: j.work.Store.Moved,

@@ -10,14 +10,12 @@
 //	unvisited   its clients have vanished, and its neighbours' have not              it only leaves the maps
 //
 // A node that alone is refused a pack is stuck too, for as long as that lasts, if the cluster can spare it.
-// The first ends with any answer, unless the answers stay as late: then the node is slow at once.
-// The next two end when the node passes the probe that its neighbours did, after a wait that doubles with each relapse.
+// The first ends with any answer. The next two end when the node passes the probe that its neighbours did, after a wait that doubles with each relapse.
 // While no neighbour is fit, a node serves as well as it can.
 //
 // # Where to start
 //
 //	judge.go    when a spell begins and ends
-//	far.go      whether a silence has only turned into late answers
 //	delays.go   whether a node is late
 //	recovery.go what is forgiven when the store has been slow for all
 //	probe.go    what a node tries out, for itself or for a neighbour

@@ -48,9 +48,8 @@ type Work struct {
 	Owns, HoldsBack bool
 	Undecided       time.Duration
 	UndecidedBytes  int64
-	// Pressed says that its gate admits less, and Queued is how long appends wait there.
+	// Pressed says that its gate admits less.
 	Pressed bool
-	Queued  time.Duration
 	// Reading is for how long it has been trying to read something from the store.
 	Reading time.Duration
 	// Refused says that the store denies it old events, which its peers have shown that they can get.
@@ -85,11 +84,7 @@ type Verdict struct {
 	// Silent says that the store does not answer this node, and Refusing that appends are to get an error for that.
 	// Storeless says that it is silent, and that others may do better.
 	Silent, Refusing, Storeless bool
-	// Witnessed says that it is storeless while its neighbours have shown that the store serves them.
-	Witnessed bool
-	// Far says that it is slow because its puts take as long as a silence, so that a hand-over would too.
-	Far    bool
-	Delays Delays
+	Delays                      Delays
 	// Outpaced says that it is a member whose processors make it late while its crew is not, so some of its clients would do better at its mates.
 	// Relieves says that it should get its lane's events from the store, to spare its owner's link.
 	Outpaced, Relieves bool
@@ -112,7 +107,6 @@ type Judge struct {
 
 	lag       time.Duration
 	storeless bool
-	farness   farness
 	recovery  recovery
 	window    window
 	arrears   int
@@ -135,8 +129,6 @@ type spell struct {
 	proof int64
 	// refused says that it began only for a refused pack.
 	refused bool
-	// far says that it began with a silence, after which the store's answers stayed as late.
-	far bool
 }
 
 // A backoff is a wait that doubles with each relapse. Another kind of trouble is no relapse.
@@ -162,7 +154,7 @@ func (j *Judge) Tick(now time.Duration, work Work, company Company) {
 	j.now, j.work, j.company = now, work, company
 	j.lag = min(work.Undecided, j.lag+work.Awake)
 	j.observeProbe()
-	j.observeSilence(earlier)
+	j.observeSilence()
 	j.observeRecovery(earlier)
 	j.observeDelays()
 	j.observeSeat()
@@ -176,9 +168,6 @@ func (j *Judge) Tick(now time.Duration, work Work, company Company) {
 		j.spell.refused = true
 	case s.refused && company.SlowAhead+company.StuckAhead >= j.quota() && j.stalled() < j.length(suspectLag):
 		j.spell, j.wait.endedAt = spell{}, now // more have fallen at the same moment, and it can still take appends
-	case s == spell{} && j.far() && company.Slow < j.quota():
-		j.beginSpell(format.Slow, leastSlow, probeBytes(j.signs.Rate))
-		j.spell.far = true
 	case s == spell{} && j.slow() && company.Slow < j.quota():
 		j.beginSpell(format.Slow, leastSlow, probeBytes(j.signs.Rate))
 	case s != spell{} && j.hasWaited() && j.probing.provedAt > s.began && j.stalled() < j.length(suspectLag):
@@ -224,11 +213,10 @@ func (j *Judge) backlog() int64 {
 func (j *Judge) silent() bool { return j.work.Store.Silence > j.length(store.Silent) }
 
 // observeSilence needs no witness for a node that has no neighbour, since its lanes may be gone without its hearing of it.
-func (j *Judge) observeSilence(earlier store.Health) {
+func (j *Judge) observeSilence() {
 	health := j.work.Store
 	witnessed := j.outdone(1, health.Silence) || len(j.company.Neighbours) == 0
 	j.storeless = j.silent() && (j.storeless || witnessed || health.Silence > j.length(outage) && !health.Throttling)
-	j.storeless = j.observeFarness(earlier) || j.storeless
 }
 
 func (j *Judge) stuck() bool {
@@ -267,7 +255,7 @@ func (j *Judge) Verdict() Verdict {
 	unvisited := v.absent && j.someVisited(func(Neighbour) bool { return true })
 	return Verdict{
 		Condition: j.condition(), Lag: j.lag, Stuck: j.lag >= j.length(store.GiveUp) || j.spell.condition == format.Stuck,
-		Silent: j.silent(), Refusing: j.work.Store.Silence > refuseAfter, Storeless: j.storeless, Witnessed: j.storeless && j.farness.watching, Far: j.spell.far,
+		Silent: j.silent(), Refusing: j.work.Store.Silence > refuseAfter, Storeless: j.storeless,
 		Outpaced: j.outpaced(), Relieves: j.relieves,
 		Delays: j.signs.Delays, Probe: j.wantedProbe(), DropProbe: j.probeFailed(),
 		Unvisited: unvisited, CallSelf: j.wantsCall(), Answers: v.answered.happened && !v.shut(), Shut: unvisited && v.shut(),

@@ -34,7 +34,6 @@ const (
 type Table struct {
 	now    time.Duration
 	links  map[format.NodeID]*link
-	peers  []format.NodeID // nil once links has changed
 	outbox []Envelope
 
 	pings    int
@@ -64,7 +63,7 @@ func (t *Table) Tick(now, echo time.Duration) (changed bool) {
 		case gap > timing.Hiccup:
 			l.heardAt += gap
 		case now-l.heardAt > min(Silence+echoesOfSilence*echo, WireSilence):
-			t.Close(peer)
+			delete(t.links, peer)
 			changed = true
 		case now-l.heardAt > Silence/2 && now-gap-l.heardAt <= Silence/2:
 			changed = true
@@ -81,7 +80,7 @@ func (t *Table) Open(peer format.NodeID) bool {
 	if t.Has(peer) {
 		return false
 	}
-	t.links[peer], t.peers = &link{heardAt: t.now, agreedAt: t.now}, nil
+	t.links[peer] = &link{heardAt: t.now, agreedAt: t.now}
 	return true
 }
 
@@ -99,7 +98,6 @@ func (t *Table) Received(from format.NodeID, m Message) {
 // Close ends a link, and reports whether there was one.
 func (t *Table) Close(peer format.NodeID) bool {
 	defer delete(t.links, peer)
-	t.peers = nil
 	return t.Has(peer)
 }
 
@@ -149,13 +147,8 @@ func (t *Table) Outbox() (outbox []Envelope) {
 	return outbox
 }
 
-// Peers are those that are heard, in order. The slice is shared, and never changes.
-func (t *Table) Peers() []format.NodeID {
-	if t.peers == nil {
-		t.peers = slices.Clip(slices.Sorted(maps.Keys(t.links)))
-	}
-	return t.peers
-}
+// Peers are those that are heard, in order.
+func (t *Table) Peers() []format.NodeID { return slices.Sorted(maps.Keys(t.links)) }
 
 func (t *Table) Has(peer format.NodeID) bool { return t.links[peer] != nil }
 
@@ -164,12 +157,7 @@ func (t *Table) Has(peer format.NodeID) bool { return t.links[peer] != nil }
 func (t *Table) Fresh(peer format.NodeID) bool { return t.now-t.links[peer].heardAt <= Silence/2 }
 
 // Signs are those of a peer's last ping.
-func (t *Table) Signs(peer format.NodeID) fitness.Signs {
-	if link := t.links[peer]; link != nil {
-		return link.signs
-	}
-	return fitness.Signs{}
-}
+func (t *Table) Signs(peer format.NodeID) fitness.Signs { return t.links[peer].signs }
 
 // Starved reports whether this node has lately been so late that peers may have stopped hearing it.
 func (t *Table) Starved() bool { return t.now < t.starvedUntil }

@@ -41,13 +41,13 @@ type Envelope struct {
 	Message Message
 }
 
-// Encode writes a message for a peer that speaks a version. All that are served have the same bytes so far.
-func (c *Codec) Encode(e *format.Encoder, m Message, _ format.Version) {
+// Encode writes the message for a peer that speaks a version. All that are served have the same bytes so far.
+func (m Message) Encode(e *format.Encoder, _ format.Version) {
 	e.Uint(m.Digest)
 	m.Signs.Encode(e)
 	fitness.EncodeDuration(e, m.Probe)
 	fitness.EncodeDuration(e, m.Echo)
-	format.EncodeList(e, m.Statements, c.encodeStatement)
+	format.EncodeList(e, m.Statements, (*format.Encoder).Statement)
 	e.Lane(m.Lane)
 	e.Bytes(m.Offer)
 	e.Bytes(m.Release)
@@ -56,10 +56,10 @@ func (c *Codec) Encode(e *format.Encoder, m Message, _ format.Version) {
 	}
 }
 
-func (c *Codec) Decode(d *format.Decoder, _ format.Version) Message {
+func DecodeMessage(d *format.Decoder, _ format.Version) Message {
 	m := Message{Digest: d.Uint()}
 	m.Signs, m.Probe, m.Echo = fitness.DecodeSigns(d), fitness.DecodeDuration(d), fitness.DecodeDuration(d)
-	m.Statements = format.DecodeList(d, c.decodeStatement)
+	m.Statements = format.DecodeList(d, (*format.Decoder).Statement)
 	m.Lane, m.Offer, m.Release = d.Lane(), d.Raw(d.Len()), d.Raw(d.Len())
 	if m.Path = format.DecodeList(d, (*format.Decoder).Node); len(m.Path) > 0 {
 		m.Errand = d.Raw(d.Len())

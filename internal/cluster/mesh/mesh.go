@@ -72,15 +72,12 @@ type Mesh struct {
 	config Config
 	tls    *tls.Config
 	moved  atomic.Int64
-	codec  links.Codec
 
 	mu sync.Mutex
 	// wires has two for a peer if both ends dialled at once. Both ends send on the same one,
 	// and the other closes for its silence.
 	wires    map[format.NodeID][]*wire
 	dialling map[format.NodeID]bool
-	// forgotAt is when the codec last did.
-	forgotAt time.Time
 }
 
 type wire struct {
@@ -130,10 +127,6 @@ func (m *Mesh) Keep(ctx context.Context, wanted []*format.Statement) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	now, oldest := time.Now(), m.config.WriteVersion()
-	if now.Sub(m.forgotAt) > wireLinger {
-		m.forgotAt = now
-		m.codec.Forget()
-	}
 	for _, peer := range wanted {
 		for _, w := range m.wires[peer.ID] {
 			w.wantedAt = now
@@ -193,7 +186,7 @@ func (m *Mesh) serve(ctx context.Context, conn *tlsio.Conn, peer, dialler format
 func (m *Mesh) read(conn net.Conn, spoken format.Version, peer format.NodeID) {
 	for r := bufio.NewReader(conn); ; {
 		conn.SetReadDeadline(time.Now().Add(links.WireSilence))
-		message, err := ReadFrame(r, func(d *format.Decoder) links.Message { return m.codec.Decode(d, spoken) })
+		message, err := ReadFrame(r, func(d *format.Decoder) links.Message { return links.DecodeMessage(d, spoken) })
 		if err != nil {
 			break
 		}
@@ -247,14 +240,14 @@ func (m *Mesh) remove(peer format.NodeID, w *wire) bool {
 // Send never blocks.
 func (m *Mesh) Send(e links.Envelope) {
 	var frames [format.Newest + 1][]byte
-	frames[format.Newest] = m.frameOf(e.Message, format.Newest)
+	frames[format.Newest] = frameOf(e.Message, format.Newest)
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	for peer, wires := range m.wires {
 		if e.To == peer || e.To == links.Everyone {
 			w := wires[0]
 			if frames[w.spoken] == nil {
-				frames[w.spoken] = m.frameOf(e.Message, w.spoken)
+				frames[w.spoken] = frameOf(e.Message, w.spoken)
 			}
 			select {
 			case w.queue <- frames[w.spoken]:
@@ -265,6 +258,6 @@ func (m *Mesh) Send(e links.Envelope) {
 	}
 }
 
-func (m *Mesh) frameOf(message links.Message, spoken format.Version) []byte {
-	return Frame(func(e *format.Encoder) { m.codec.Encode(e, message, spoken) })
+func frameOf(m links.Message, spoken format.Version) []byte {
+	return Frame(func(e *format.Encoder) { m.Encode(e, spoken) })
 }

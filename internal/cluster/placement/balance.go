@@ -52,22 +52,21 @@ func (s *share) lanes() int { return len(s.busy) + len(s.empty) }
 func (s *share) main() format.LaneID { return slices.Concat(s.busy, s.empty)[0].Lane }
 
 // shares is in the order of the nodes' ids.
-func (s *Snapshot) shares() []*share {
-	all, shares := make([]share, len(s.Nodes)), make([]*share, len(s.Nodes))
-	for i := range all {
-		all[i], shares[i] = share{Node: &s.Nodes[i], steady: true}, &all[i]
+func (s *Snapshot) shares() (shares []*share) {
+	byID := map[format.NodeID]*share{}
+	for i, node := range s.Nodes {
+		byID[node.ID] = &share{Node: &s.Nodes[i], steady: true}
+		shares = append(shares, byID[node.ID])
 	}
 	for i := range s.Lanes {
 		l := &s.Lanes[i]
-		holder := l.Owner
+		share := byID[l.Owner]
 		if !l.stays() {
-			holder = l.Standby
+			share = byID[l.Standby]
 		}
-		at, able := slices.BinarySearchFunc(s.Nodes, holder, func(n Node, id format.NodeID) int { return cmp.Compare(n.ID, id) })
-		if !able {
+		if share == nil {
 			continue
 		}
-		share := shares[at]
 		if l.Holdings.Empty() {
 			share.empty = append(share.empty, l)
 		} else {
@@ -86,12 +85,8 @@ func (p *plan) evenOut(shares []*share, own *share) {
 	if slices.ContainsFunc(p.Lanes, func(l Lane) bool { return l.moves() }) {
 		p.movingUntil = p.Now + afterMove
 	}
-	// Lanes are counted by their mean, so one that is well above it may be nearly full while no more open.
-	mean := meanLoad(shares)
-	overfull := p.followsLoad() && mean <= p.rated() && own.load > max(p.rated(), mean*fullPercent/100)
-	shed, severe := evenLoad(shares, own, p.overfull.Has(overfull, p.Now, backlogsEnd))
-	// A move takes memory, and the loads of nodes that lack it show only how much each gets done.
-	if p.followsLoad() && (100*own.load <= fullPercent*p.LaneLoad || p.ShortOfMemory) {
+	shed, severe := evenLoad(shares, own)
+	if p.followsLoad() && 100*own.load <= fullPercent*p.LaneLoad {
 		shed = Shed{}
 	}
 	wait := shedMildAfter
@@ -132,17 +127,13 @@ func (p *plan) evenLanes(shares []*share, own *share) {
 	}
 }
 
-func meanLoad(shares []*share) int64 {
+// evenLoad is what this node's lane should shed, if the imbalance lasts.
+func evenLoad(shares []*share, own *share) (_ Shed, severe bool) {
 	var total int64
 	for _, s := range shares {
 		total += s.load
 	}
-	return total / int64(max(1, len(shares)))
-}
-
-// evenLoad is what this node's lane should shed, if the imbalance lasts.
-func evenLoad(shares []*share, own *share, overfull bool) (_ Shed, severe bool) {
-	mean := meanLoad(shares)
+	mean := total / int64(max(1, len(shares)))
 	// A node with two busy lanes is about to lose one, and one with a single partition can shed nothing.
 	// One that is in a move keeps its rank, or the next busiest would pick the same partner as it has.
 	candidates := slices.DeleteFunc(slices.Clone(shares), func(s *share) bool {
@@ -153,9 +144,9 @@ func evenLoad(shares []*share, own *share, overfull bool) (_ Shed, severe bool) 
 	}
 	other := partner(candidates, own, func(s *share) int64 { return s.load })
 	shed := shedTo(other.main(), min(own.load-mean, mean-other.load), own.load-other.load)
-	uneven := overfull || 100*own.load > shedAbovePercent*mean || 100*shed.Gap > shedGapPercent*mean
+	uneven := 100*own.load > shedAbovePercent*mean || 100*shed.Gap > shedGapPercent*mean
 	if !uneven || !own.steady || !other.steady || shed.Load <= 0 || shed.Gap < minShedLoad {
 		return Shed{}, false
 	}
-	return shed, overfull || 100*own.load > severeAbovePercent*mean || 100*other.load < severeBelowPercent*mean
+	return shed, 100*own.load > severeAbovePercent*mean || 100*other.load < severeBelowPercent*mean
 }

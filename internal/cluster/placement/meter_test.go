@@ -32,7 +32,7 @@ func settle(t *testing.T, lanes [][]int32, loads []int32) (_ [][]int32, moves in
 		var shed Shed
 		var cargo fold.Cargo
 		from := slices.IndexFunc(shares, func(s *share) bool {
-			shed, _ = evenLoad(shares, s, false)
+			shed, _ = evenLoad(shares, s)
 			cargo = meters[s.main()].Choose(shed)
 			return !cargo.Empty()
 		})

@@ -1,12 +1,10 @@
 // Package placement decides how many lanes are busy, which nodes own them, and which partitions they hold. It is pure.
 //
 // Every node plans from the same statements, and carries out only its own part, so none plans for the others.
-// All of it goes by load. A lane that is late is better not disturbed, so lateness opens none beyond what the load is worth.
+// All of it goes by load. How late a lane's appends are is no input: a lane that is late is better not disturbed.
 //
 //	placement.go   a [Snapshot] goes in, and [Orders] come out
-//	sizing.go      how many lanes a load gets, and how large a bill
-//	demand.go      lanes split and retire, until they are so many
-//	capacity.go    how much one owner takes before its lane splits
+//	demand.go      how many lanes are busy: they split, and retire
 //	balance.go     each is on a node of its own, and they are about as busy
 //	hosts.go       who takes a lane that has no owner, or is about to be filled
 //	meter.go       an owner measures its partitions, and picks those that move
@@ -24,7 +22,7 @@ import (
 type Settings struct {
 	// LaneLoad is how much of what a [Meter] counts is worth a lane.
 	LaneLoad int64
-	// FirstLanes, if set, is how many a new cluster begins with, if it has a node for each.
+	// FirstLanes, if set, is the most that a new cluster begins with.
 	FirstLanes int
 	// RetireAfter, if set, is how long a peak keeps its lanes. The simulator and the fault run cannot wait for minutes.
 	RetireAfter time.Duration
@@ -45,16 +43,10 @@ type Snapshot struct {
 	Self format.NodeID
 	// Ready says that this node is in touch with the store and its peers.
 	Ready bool
-	// ShortOfMemory is of this node.
-	ShortOfMemory bool
 	// Nodes are those that can take a lane, by id.
 	Nodes []Node
 	// Alive also counts those that are starting or unfit, and Known those that have been lost lately too.
 	Alive, Known int
-	// Carries is the least that any of them states. See [Carries]. A node of an earlier release states 0.
-	Carries int64
-	// Cores is the median of those that state theirs, or 0.
-	Cores float64
 	// Lanes are all that the catalog has, by id.
 	Lanes []Lane
 }
@@ -130,7 +122,7 @@ type Planner struct {
 	// bare says that the cluster had no partitions at the last plan.
 	bare bool
 	// These are the troubles that must last before anything is done about them.
-	short, laneless, crowded, uneven, overfull Lasting
+	short, laneless, crowded, uneven Lasting
 	// movingUntil is until when the cluster counts as being in the middle of spreading its work.
 	movingUntil time.Duration
 }

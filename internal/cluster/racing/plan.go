@@ -15,8 +15,7 @@ const (
 	// A joining node has at most maxTries races under way. It goes on without a peer that has failed it maxFailures times.
 	maxTries, maxFailures = 3, 2
 	// One race can miss a store that is open to a second put only for an instant, so the first pass lasts for just firstPassLife.
-	// A later one lasts longer by the node's age, and so about twice as long as the last, whoever that was with.
-	// None lasts over passLife, since a store or its gateways can be changed under a running cluster.
+	// Each further one lasts twice as long, up to passLife, since a store or its gateways can be changed under a running cluster.
 	firstPassLife, passLife = store.RetryLater, 10 * time.Minute
 )
 
@@ -132,8 +131,7 @@ func (p *plan) due(now time.Duration, id format.NodeID) bool {
 
 // maintain is for a node that has been admitted. It races the living node before it on the ring of ids, which joins up what
 // started apart, and takes in the peers that could not race before. A node that has no such peer races itself.
-// A race takes dozens of puts, so while the store rations them, any pass lasts as long as a pass can.
-func (p *plan) maintain(now time.Duration, v *routing.View, rationed bool) (rival *format.Statement) {
+func (p *plan) maintain(now time.Duration, v *routing.View) (rival *format.Statement) {
 	self := v.Self.ID
 	rival = v.Self
 	for _, peer := range slices.Concat(v.Nodes, v.Beating) {
@@ -142,9 +140,6 @@ func (p *plan) maintain(now time.Duration, v *routing.View, rationed bool) (riva
 		if !busy && !p.of(peer.ID).cannotRace && peer.ID-self > rival.ID-self {
 			rival = peer
 		}
-	}
-	if r := p.of(rival.ID); rationed && r.passed && now-r.passedAt < passLife {
-		return nil
 	}
 	if !p.due(now, rival.ID) || rival.ID == self && now < firstPassLife {
 		return nil

@@ -45,10 +45,8 @@ type Config struct {
 	Bucket  store.Bucket
 	Client  store.Client
 	Latency func() time.Duration
-	// Rationed is that of [store.Health]. It may be nil.
-	Rationed func() bool
-	View     func() *routing.View
-	Call     func(context.Context, *format.Statement, mesh.Service) (net.Conn, error)
+	View    func() *routing.View
+	Call    func(context.Context, *format.Statement, mesh.Service) (net.Conn, error)
 	// EndpointKey is where a node with the same endpoint records that the store has failed its start.
 	EndpointKey string
 	// Founding says that the cluster has no lanes yet.
@@ -105,14 +103,13 @@ func (r *Racer) Run(ctx context.Context) {
 
 func (r *Racer) step(admitted bool) (rival *format.Statement, admit bool) {
 	v, latency := r.config.View(), r.config.Latency()
-	rationed := r.config.Rationed != nil && r.config.Rationed()
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	switch now := time.Since(r.began); {
 	case r.condemned:
 	case admitted:
 		r.plan.forget(v)
-		rival = r.plan.maintain(now, v, rationed)
+		rival = r.plan.maintain(now, v)
 	default:
 		rival, admit = r.plan.join(now, latency, v)
 	}
@@ -173,7 +170,7 @@ func (r *Racer) takeInvitations(ctx context.Context) {
 			continue
 		}
 		last = time.Now()
-		if line, from := race.Invited(ctx, store.Routinely(r.config.Client), r.config.View().Self.ID, taken); line != nil {
+		if line, from := race.Invited(ctx, store.Impatient(r.config.Client), r.config.View().Self.ID, taken); line != nil {
 			taken = line
 			r.begin(from)
 			r.run(ctx, from, func(ctx context.Context) ([]string, error) {
@@ -188,7 +185,7 @@ func (r *Racer) takeInvitations(ctx context.Context) {
 // The record alone stops no running node, since the one that failed may have had a proxy of its own.
 func (r *Racer) watchEndpoint(ctx context.Context) {
 	for sleep.For(ctx, store.RetryLater) {
-		if errors.As(race.Recorded(ctx, store.Routinely(r.config.Client), store.Live, r.config.EndpointKey), new(*race.Unsafe)) {
+		if errors.As(race.Recorded(ctx, store.Impatient(r.config.Client), store.Live, r.config.EndpointKey), new(*race.Unsafe)) {
 			self := r.config.View().Self.ID
 			r.begin(self)
 			r.run(ctx, self, func(ctx context.Context) ([]string, error) { return race.Alone(ctx, r.config.Bucket) })
@@ -232,7 +229,7 @@ func (r *Racer) finish(peer format.NodeID, err error, failed bool) (excused bool
 	switch record.running--; {
 	case err == nil:
 		record.passed, record.passedAt, record.failures = true, now, 0
-		record.life = min(firstPassLife+now, passLife)
+		record.life = min(max(2*record.life, firstPassLife), passLife)
 		r.hasPassed.Store(true)
 	case failed:
 		r.condemned = true

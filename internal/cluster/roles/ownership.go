@@ -17,7 +17,6 @@ import (
 	"driftlog/internal/log/chores"
 	"driftlog/internal/log/fold"
 	"driftlog/internal/log/lane"
-	"driftlog/internal/timing"
 )
 
 // An OwnedLane is what an [Ownership] needs of a [laneio.Lane].
@@ -70,8 +69,6 @@ type Ownership struct {
 	// raiseDue asks for new leader epochs, and raiseFrom is the earliest time for that.
 	raiseDue  atomic.Bool
 	raiseFrom atomic.Int64
-	// aliasedUntil is for how long clients that were sent on may be at any node. Only Obey touches it.
-	aliasedUntil time.Duration
 	// head is the newest committed segment's.
 	head atomic.Pointer[[]byte]
 
@@ -101,8 +98,8 @@ func (ts *Ownerships) TakeRelease(head []byte) { ts.sent.Store(&head) }
 
 // Obey does what the view asks of the lane, but for moves. It does not wait.
 func (t *Ownership) Obey(v *routing.View) {
-	if v.Pulse != t.pulsing {
-		t.pulsing = v.Pulse
+	if v.Alert != t.pulsing {
+		t.pulsing = v.Alert
 		t.lane.Pulse(t.pulsing)
 	}
 	role := v.Lane(t.id).Role
@@ -114,10 +111,7 @@ func (t *Ownership) Obey(v *routing.View) {
 		t.standby = role.Standby
 		t.greetStandby()
 	}
-	if now := t.shared.Now(); t.obeyed != nil && sendsClientsOn(v, t.obeyed, t.id) {
-		t.raiseDue.Store(true)
-		t.aliasedUntil = now + timing.AliasLife
-	} else if t.obeyed != nil && now < t.aliasedUntil && peerLosesStore(v, t.obeyed) {
+	if t.obeyed != nil && sendsClientsOn(v, t.obeyed, t.id) {
 		t.raiseDue.Store(true)
 	}
 	t.obeyed = v
@@ -145,15 +139,6 @@ func sendsClientsOn(v, earlier *routing.View, id format.LaneID) bool {
 		return (slices.Contains(v.Silent, broker.Broker) || !listed && !leaves(broker)) && !slices.Contains(earlier.Silent, broker.Broker)
 	}
 	return slices.ContainsFunc(earlier.Brokers, falls) || slices.ContainsFunc(earlier.Lane(id).Crew, leaves)
-}
-
-// peerLosesStore reports whether another node has become storeless since an earlier view. It turns its readers away, and
-// franz-go heeds that only if the leader epoch is new.
-func peerLosesStore(v, earlier *routing.View) bool {
-	return slices.ContainsFunc(v.Nodes, func(m *format.Statement) bool {
-		i, known := slices.BinarySearchFunc(earlier.Nodes, m.ID, format.CompareID)
-		return m.Condition == format.Storeless && m.ID != v.Self.ID && known && earlier.Nodes[i].Condition == format.Ready
-	})
 }
 
 func (t *Ownership) raiseIfDue() {

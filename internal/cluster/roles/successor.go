@@ -40,11 +40,10 @@ var (
 // its shell gives it the owner's offers, passes on its news, waits for as long as Rest says, and calls Step.
 type Successor struct {
 	*fold.Follower
-	client *store.Ranked
-	id     format.LaneID
-	self   format.NodeID
-	now    func() time.Duration
-	nonce  func() format.Nonce
+	id    format.LaneID
+	self  format.NodeID
+	now   func() time.Duration
+	nonce func() format.Nonce
 
 	// role is the last step's, which asked for another by again.
 	role  routing.Role
@@ -62,8 +61,7 @@ type Successor struct {
 }
 
 func NewSuccessor(client store.Client, id format.LaneID, self format.NodeID, now func() time.Duration, nonce func() format.Nonce) *Successor {
-	ranked := &store.Ranked{Client: client}
-	return &Successor{Follower: fold.NewFollower(ranked, id), client: ranked, id: id, self: self, now: now, nonce: nonce, looked: format.NoEpoch, reported: format.NoEpoch}
+	return &Successor{Follower: fold.NewFollower(client, id), id: id, self: self, now: now, nonce: nonce, looked: format.NoEpoch, reported: format.NoEpoch}
 }
 
 // Rest is how long there is nothing to do, unless the role changes or there is an offer.
@@ -78,9 +76,6 @@ func (h *Successor) Rest(role routing.Role) time.Duration {
 // returns the state, and the successor is spent.
 func (h *Successor) Step(ctx context.Context, role routing.Role, latency time.Duration) (won *fold.State, err error) {
 	was, began := h.role.Action, h.now()
-	if h.client.Rank = store.Takeover; role.StandsBy() && !h.HandedOver() {
-		h.client.Rank = store.Routine
-	}
 	h.watching = h.watching && (role.Fading || !h.role.Fading) // an owner that is given longer is given all of it
 	if h.role, h.stepped = role, true; was == routing.Follow && role.Action == routing.Take && !h.HandedOver() {
 		h.again = began + sealWait
@@ -120,7 +115,7 @@ func (h *Successor) step(ctx context.Context, role routing.Role, latency time.Du
 		return h.takeOver(ctx)
 	case role.Action == routing.Take && state != nil && state.Next.Epoch == role.Epoch:
 		return h.takeOver(ctx)
-	case role.StandsBy() && h.warm() != format.NoEpoch && state.Next.Epoch >= role.Epoch:
+	case role.Action == routing.Follow && !role.Fading && h.warm() != format.NoEpoch && state.Next.Epoch >= role.Epoch:
 		h.skips = 0
 		return nil, lane.Never, nil
 	case role.Action == routing.Follow && h.FarBehind((h.skips+1)*gapPerSkip) && h.skips < maxSkips:

@@ -8,7 +8,6 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"errors"
 	"log/slog"
 	"slices"
 	"sync/atomic"
@@ -31,8 +30,6 @@ const (
 	// A heartbeat that is older than staleAfter by the store's clock is not read, and one older
 	// than deleteAfter is deleted. A node that was only paused writes its own again.
 	staleAfter, deleteAfter = 25 * time.Second, 2 * time.Minute
-	// That of a node on alert is younger than alertAge. The nodes of a large cluster do not all read each last one of the dead.
-	alertAge = 3 * store.DateGrain
 	// maxHeartbeatsRead bounds one round of reads.
 	maxHeartbeatsRead = 64
 	// maxNodesListed is ten times the largest cluster that has been tried.
@@ -56,9 +53,7 @@ type Roster struct {
 	Update func(event func(Observer))
 	// Serving reports whether some client has reached the node lately.
 	Serving func() bool
-	// LimitsKeys is that of [store.Health]. It may be nil.
-	LimitsKeys func() bool
-	Logger     *slog.Logger
+	Logger  *slog.Logger
 	// Report returns what runs the rounds of a chore, and reports their failures. It may be nil.
 	Report func(chore string) func(round func() error) error
 
@@ -113,15 +108,8 @@ func (r *Roster) reported(chore string, round func(context.Context) error) func(
 func (r *Roster) beat(ctx context.Context) {
 	r.beats++
 	heartbeat := format.Heartbeat{Statement: r.View().Self, Beat: r.beats, Serving: r.Serving(), Build: r.Build}
-	// On alert the next beat is due soon. If the store takes only some, each is to have the latest news. Join needs the first to land.
-	store.Do(ctx, r.Client, store.Request{
-		Op: store.Put, Class: store.Flush, Key: format.HeartbeatKey(heartbeat.Statement.ID), Body: [][]byte{heartbeat.Encode()},
-		Perishable: r.beats > 1 && r.View().Alert,
-	})
+	r.put(ctx, format.HeartbeatKey(heartbeat.Statement.ID), heartbeat.Encode())
 }
-
-// KeysAreLimited reports whether the store is known to take only so many writes to one key.
-func (r *Roster) KeysAreLimited() bool { return r.LimitsKeys != nil && r.LimitsKeys() }
 
 func (r *Roster) put(ctx context.Context, key string, object []byte) bool {
 	return store.Do(ctx, r.Client, store.Request{Op: store.Put, Class: store.Flush, Key: key, Body: [][]byte{object}}).Err == nil
@@ -133,43 +121,24 @@ func (r *Roster) list(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	var strangers, lost []format.NodeID
+	var strangers []format.NodeID
 	var dead []string
-	view, known := r.View(), map[format.NodeID]bool{}
-	for _, m := range view.Unreachable {
-		known[m.ID] = true
-	}
+	view := r.View()
 	now := listedAt(listing, view.Self.ID, r.Client.Time())
 	for _, object := range listing {
 		id, err := format.ParseHeartbeatKey(object.Key)
-		_, reachable := slices.BinarySearchFunc(view.Nodes, id, format.CompareID)
 		switch age := now.Sub(object.Modified); {
-		case err != nil || reachable:
+		case err != nil || slices.ContainsFunc(view.Nodes, func(m *format.Statement) bool { return m.ID == id }):
 		case age > deleteAfter:
 			dead = append(dead, object.Key, format.TrialKey(id))
-		case age < staleAfter && !known[id]:
+		case age < staleAfter:
 			strangers = append(strangers, id)
-		case age < alertAge || age < staleAfter && len(view.Nodes)+len(known) <= presence.SmallCluster:
-			lost = append(lost, id)
 		}
 	}
-	err = r.readHeartbeats(ctx, slices.Concat(firstToMeet(strangers, view), lost), false)
+	err = r.readHeartbeats(ctx, strangers)
 	r.Update(Observer.Listed)
 	r.dead.Store(&dead)
 	return err
-}
-
-// firstToMeet picks among many strangers, since one that answers tells of the rest. Each node begins
-// with those that it would keep links to, or all that start together would call the same few.
-func firstToMeet(strangers []format.NodeID, v *routing.View) []format.NodeID {
-	const plenty = 2 * presence.StrangersDialled
-	count := maxHeartbeatsRead
-	if len(strangers) <= plenty {
-		return strangers
-	} else if len(strangers) > count && !v.Joined {
-		count = plenty
-	}
-	return presence.Prefer(strangers, func(id format.NodeID) format.NodeID { return id }, v.Self.ID, count, 0)
 }
 
 // listedAt is the time by the clock that has dated the heartbeats. An answer's date may be a proxy's, or in doubt,
@@ -186,42 +155,23 @@ func listedAt(heartbeats []store.Object, self format.NodeID, date time.Time) tim
 // clearDead is a task of its own because its class may wait for long when the store throttles.
 func (r *Roster) clearDead(ctx context.Context) (err error) {
 	if dead := r.dead.Swap(nil); dead != nil && len(*dead) > 0 {
-		_, err = store.DeleteAll(ctx, r.Client, append(*dead, r.oldTrials(ctx)...))
+		_, err = store.DeleteAll(ctx, r.Client, *dead)
 	}
 	return err
 }
 
-// oldTrials finds those that have keys of their own, which no heartbeat leads to. If it fails, they wait for the next death.
-func (r *Roster) oldTrials(ctx context.Context) (keys []string) {
-	if !r.KeysAreLimited() {
-		return nil
-	}
-	list := store.Request{Op: store.List, Class: store.Collect, Key: format.TrialsPrefix, Limit: store.MaxListKeys, Impatient: true}
-	trials, _ := store.Do(ctx, r.Client, list).Listing()
-	for _, trial := range trials {
-		if r.Client.Time().Sub(trial.Modified) > deleteAfter {
-			keys = append(keys, trial.Key)
-		}
-	}
-	return keys
-}
-
 func (r *Roster) readUnreachable(ctx context.Context) error {
-	return r.readHeartbeats(ctx, r.View().Sought, true)
+	return r.readHeartbeats(ctx, r.View().Sought)
 }
 
-// readHeartbeats goes on without those that the store will not serve. If they will soon be read again it does so
-// at the first 503, or one that is unlucky would hold up the rest until their nodes seemed dead.
-func (r *Roster) readHeartbeats(ctx context.Context, ids []format.NodeID, soonAgain bool) (failure error) {
+// readHeartbeats goes on without those that the store will not serve.
+func (r *Roster) readHeartbeats(ctx context.Context, ids []format.NodeID) (failure error) {
 	var pending []store.Pending
 	for _, id := range ids[:min(len(ids), maxHeartbeatsRead)] {
-		pending = append(pending, r.Client.Start(ctx, store.Request{Op: store.Get, Class: store.Flush, Key: format.HeartbeatKey(id), Impatient: true, Perishable: soonAgain}))
+		pending = append(pending, r.Client.Start(ctx, store.Request{Op: store.Get, Class: store.Flush, Key: format.HeartbeatKey(id), Impatient: true}))
 	}
 	for i, p := range pending {
 		result := p.Wait()
-		if soonAgain && errors.Is(result.Err, store.ErrThrottled) {
-			continue
-		}
 		if failure = cmp.Or(failure, result.Err); result.Err != nil || result.Absent() {
 			continue
 		}

@@ -174,7 +174,7 @@ func (m *Map) Chosen(yield func(*format.Statement) bool) {
 // Leader is the client's node for a partition, or nil. While the partition is between two lanes that is still
 // a node of the one that it left, which holds its appends.
 func (m *Map) Leader(p format.Partition) (*format.Statement, int32) {
-	place, known := m.view.Places.Of(p)
+	place, known := m.view.Places[p]
 	if !known {
 		return nil, -1
 	}

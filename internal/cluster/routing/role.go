@@ -35,6 +35,3 @@ type Role struct {
 	// Standby is to be sent the headers of a lane that this node owns.
 	Standby format.NodeID
 }
-
-// StandsBy reports whether the node follows a lane whose owner is well, so that no client waits for it.
-func (r Role) StandsBy() bool { return r.Action == Follow && !r.Fading }

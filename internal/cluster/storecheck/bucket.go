@@ -17,12 +17,12 @@ var ErrReplaced = errors.New("the bucket no longer holds this cluster")
 // acknowledging events that no other node could find.
 func (w *Watch) WatchBucket(ctx context.Context) {
 	for more := true; more; more = sleep.For(ctx, timing.Poll) {
-		w.checkBucket(ctx, store.Routine)
+		w.checkBucket(ctx)
 	}
 }
 
-func (w *Watch) checkBucket(ctx context.Context, rank store.Rank) {
-	result := store.Do(ctx, w.Store, store.Request{Op: store.Get, Class: store.Live, Rank: rank, Key: format.ClusterKey})
+func (w *Watch) checkBucket(ctx context.Context) {
+	result := store.Do(ctx, w.Store, store.Request{Op: store.Get, Class: store.Live, Key: format.ClusterKey})
 	record, err := store.Decode(result, format.DecodeCluster)
 	if result.Absent() || err == nil && record.PeerSecret != w.secret {
 		w.closing.Do(func() {
@@ -41,7 +41,7 @@ func (w *Watch) HoldWrite(ctx context.Context) error {
 			began := time.Now()
 			ctx, cancel := context.WithTimeout(context.Background(), store.Silent.At(w.Store.Health().Latency))
 			defer cancel()
-			w.checkBucket(ctx, store.Usual)
+			w.checkBucket(ctx)
 			w.checkedAt.Store(&began)
 			return nil, nil
 		})

@@ -1,5 +1,5 @@
 // The events of one partition, a page at a time.
-import {byId, bytes, count, el, request, undisguised} from "./dom.js";
+import {byId, bytes, count, el, request} from "./dom.js";
 
 const pageEvents = 25; // as node.PageEvents
 const form = byId("seek"), {topic, partition, offset, time} = form.elements;
@@ -50,7 +50,7 @@ function show({Start, Length}) {
   const cut = data.length < Length, more = cut ? `… (${bytes(Length)} in all)` : "";
   try {
     const text = new TextDecoder("utf-8", {fatal: true, ignoreBOM: true}).decode(data, {stream: cut});
-    return undisguised(text) + more;
+    return text.replace(/(?![\n\t])[\p{Cc}\p{Cf}]/gu, hidden => `\\u{${hidden.codePointAt(0).toString(16)}}`) + more;
   } catch {
     return `(hex) ${Array.from(data, byte => byte.toString(16).padStart(2, "0")).join(" ")}${more}`;
   }

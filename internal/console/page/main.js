@@ -1,9 +1,8 @@
 // Asks for an overview once a second, while the page can be seen.
-import "./audit.js";
 import {showCluster, showHealth} from "./cluster.js";
 import {byId, count, el, fill, request} from "./dom.js";
 import {showBill, showPlots} from "./plots.js";
-import {showDoors, showGroups, showTopics, showTrash} from "./tables.js";
+import {showGroups, showTopics} from "./tables.js";
 
 const interval = 1000;
 // "driftlog dev --demo" stands in front of the nodes and adds api/demo. A node itself has no such thing.
@@ -17,9 +16,7 @@ async function refresh() {
   showPlots(overview.Points ?? []);
   showBill(overview.Bill);
   showCluster(overview, demoControls);
-  showDoors(overview.Doors ?? []);
   showTopics(overview.Topics ?? []);
-  showTrash(overview.Trash ?? []);
   showGroups(overview.Groups ?? []);
 }
 

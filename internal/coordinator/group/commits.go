@@ -21,9 +21,6 @@ const (
 	CommitRetention = 30 * 24 * time.Hour
 	// bareGroupRetention is how long a group with no members and no commits is still listed.
 	bareGroupRetention = 10 * time.Minute
-	// SerialPeriod is the longest from one commit to the next, for a member that waits on them. Those that commit
-	// by a timer do so less often, and so does any member of a cluster that is overloaded.
-	SerialPeriod = 400 * time.Millisecond
 )
 
 // A Commit is a group's position in a partition. Topic ids are never used again, so a topic
@@ -37,8 +34,6 @@ type Commit struct {
 	Unstable bool `cbor:",omitempty"`
 	// ByName says, in a request, that the client gave the topic's name and a node looked up its id. It is not kept.
 	ByName bool `cbor:",omitempty"`
-	// OnlyForward has its request refused if it would move the offset back: see rewind.go. It is not kept.
-	OnlyForward bool `cbor:",omitempty"`
 }
 
 // A CommitRequest stores commits. Its answer is an []error, one for each.
@@ -46,8 +41,6 @@ type CommitRequest struct {
 	Group   string
 	From    Identity
 	Commits []Commit
-	// Serial says that it came within [SerialPeriod] of its connection's last, and yet after that was answered.
-	Serial bool `cbor:",omitempty"`
 }
 
 func (r CommitRequest) apply(m *machine, ticket shard.Ticket) error {
@@ -65,9 +58,6 @@ func (r CommitRequest) apply(m *machine, ticket shard.Ticket) error {
 		if err := g.membership.admitCommit(r.From, r.Commits); err != nil {
 			return err
 		}
-	}
-	if g.forbidsRewind(r.Commits) {
-		return kerr.CoordinatorLoadInProgress
 	}
 	errs := make([]error, len(r.Commits))
 	for i, commit := range r.Commits {
@@ -89,10 +79,10 @@ func (r CommitRequest) apply(m *machine, ticket shard.Ticket) error {
 // behind this one, and the name be another topic's by now.
 func (m *machine) admit(commit *Commit) error {
 	byName := commit.ByName
-	switch commit.ByName, commit.OnlyForward = false, false; {
+	switch commit.ByName = false; {
 	case javaLength(commit.Metadata) > maxMetadataChars:
 		return kerr.OffsetMetadataTooLarge
-	case byName && m.deleted(commit.Partition.Topic):
+	case byName && m.topics.TopicDeleted(commit.Partition.Topic):
 		return kerr.UnknownTopicOrPartition
 	}
 	return nil
@@ -132,20 +122,12 @@ type FetchRequest struct {
 	Partitions []format.Partition
 	// Stable asks to be told of the partitions in which a transaction has an offset pending.
 	Stable bool
-	// Furthest asks for offsets alone, pending ones included, and for an answer that does not wait for the store. It is only a hint.
-	Furthest bool `cbor:",omitempty"`
-	// Serial is as in a [CommitRequest], and only for a member.
-	Serial bool `cbor:",omitempty"`
 }
 
 func (r FetchRequest) apply(m *machine, ticket shard.Ticket) error {
 	g := m.group(r.Group)
 	if err := g.membership.admitFetch(r.From); err != nil {
 		return err
-	}
-	if r.Furthest {
-		m.state.ReplySoftly(shard.Reply{Ticket: ticket, Answer: g.furthestIn(r.Partitions)})
-		return nil
 	}
 	partitions := r.Partitions
 	if r.All {

@@ -7,6 +7,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kerr"
 
 	"driftlog/internal/coordinator/shard"
+	"driftlog/internal/format"
 	"driftlog/internal/timing"
 )
 
@@ -37,9 +38,9 @@ type consumer struct {
 
 	topics         map[string]topicShape // by name, as of the targets
 	nextTopicCheck time.Duration
-	// matches remembers the names that each pattern matched while matchedAt was the digest of the topics.
+	// matches remembers the names that each pattern matched while matchedAt was the newest topic.
 	matches   map[string]matching
-	matchedAt uint64
+	matchedAt format.TopicID
 }
 
 type consumerMember struct {

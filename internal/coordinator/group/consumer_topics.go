@@ -103,9 +103,10 @@ type topicShape struct {
 // checkTopics brings the subscribed topics up to date, and says whether they changed. Members could not hear of that more often than their heartbeats.
 func (c *consumer) checkTopics() bool {
 	c.nextTopicCheck = c.after(ConsumerHeartbeatInterval)
-	if digest := c.machine.topicsDigest(); c.matchedAt != digest || len(c.matches) > len(c.members) {
+	c.machine.noteNewestTopic()
+	if c.matchedAt != c.machine.newestTopic || len(c.matches) > len(c.members) {
 		clear(c.matches)
-		c.matchedAt = digest
+		c.matchedAt = c.machine.newestTopic
 	}
 	names, _ := c.subscribedTopics()
 	topics := map[string]topicShape{}
@@ -118,7 +119,7 @@ func (c *consumer) checkTopics() bool {
 		// Nobody has asked for the new partitions, so nobody can be refused. They wait for room.
 		topics = maps.Clone(c.topics)
 		maps.DeleteFunc(topics, func(name string, shape topicShape) bool {
-			return !names[name] || c.machine.outdates(shape)
+			return !names[name] || c.machine.topics.TopicDeleted(shape.id)
 		})
 	}
 	changed := !maps.Equal(topics, c.topics)
@@ -154,7 +155,7 @@ func assignmentBytes(topics map[string]topicShape) (bytes int) {
 // catalog than this node does yet, and members must not lose partitions for that.
 func (c *consumer) newestShape(name string) topicShape {
 	shape := c.topics[name]
-	if c.machine.outdates(shape) {
+	if c.machine.topics.TopicDeleted(shape.id) {
 		shape = topicShape{}
 	}
 	topic := c.machine.topics.TopicByName(name)
@@ -162,10 +163,4 @@ func (c *consumer) newestShape(name string) topicShape {
 		return topicShape{topic.ID, topic.UUID, topic.Partitions()}
 	}
 	return shape
-}
-
-// outdates reports whether a shape's topic has been deleted, even if it has been restored under another name since.
-func (m *machine) outdates(shape topicShape) bool {
-	topic := m.topics.TopicByID(shape.id)
-	return m.deleted(shape.id) || topic != nil && topic.UUID != shape.uuid
 }

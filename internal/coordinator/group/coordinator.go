@@ -30,8 +30,6 @@ type Config struct {
 	Behind func() bool
 	// StoreLatency is how long a trip to the store takes at present. It must not wait. The default is no time.
 	StoreLatency func() time.Duration
-	// Hurry is told that a member of a group in this node's shards will be waiting on its commits until then. It must not wait, and may be nil.
-	Hurry func(until time.Time)
 	// Seed makes member ids repeatable, for a simulator. It is called whenever a shard opens. Leave it nil.
 	Seed func() [32]byte
 	// Deputy takes requests to other nodes' shards. Without one, they get NOT_COORDINATOR.
@@ -40,8 +38,6 @@ type Config struct {
 	Lists func(format.Shard) bool
 	// Send takes a message for a transaction's shard. It is called in a shard's turn, and must only queue it.
 	Send func(part.Message)
-	// WriteVersion is the cluster's. Without it, no group has a maker.
-	WriteVersion func() format.Version
 	// Now is the clock of [part.Connection]. The default is the node's.
 	Now func() time.Time
 }
@@ -155,11 +151,11 @@ func (c *Coordinator) Hear(id format.Shard, messages ...part.Message) {
 	})
 }
 
-// List returns the groups of some shards, by name. wanted is told of each whether this node lists it.
-func (c *Coordinator) List(ctx context.Context, wanted func(_ format.Shard, listed bool) bool) ([]Listing, error) {
+// List returns the groups of the shards that this node lists, by name.
+func (c *Coordinator) List(ctx context.Context) ([]Listing, error) {
 	var asked []shard.Pending[[]Listing]
 	for id := range format.Shard(format.Shards) {
-		if wanted(id, c.config.Lists(id)) {
+		if c.config.Lists(id) {
 			asked = append(asked, askShard[[]Listing](c, id, ListRequest{}))
 		}
 	}
@@ -200,22 +196,6 @@ func askHere[Answer any](c *Coordinator, id format.Shard, request Request) shard
 		if origin.Permit.Check() != nil {
 			return kerr.NotCoordinator
 		}
-		m.caller = origin.Maker(c.config.WriteVersion)
-		err := request.apply(m, ticket)
-		if err == nil && c.config.Hurry != nil && serial(request) {
-			c.config.Hurry(c.config.Now().Add(SerialPeriod))
-		}
-		return err
+		return request.apply(m, ticket)
 	})
-}
-
-// serial reports whether a request's member waits on one after another. Only the node that has its connection can tell, which may be a deputy.
-func serial(request Request) bool {
-	switch r := request.(type) {
-	case CommitRequest:
-		return r.Serial
-	case FetchRequest:
-		return r.Serial
-	}
-	return false
 }

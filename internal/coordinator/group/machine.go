@@ -1,7 +1,6 @@
 package group
 
 import (
-	"encoding/binary"
 	"encoding/hex"
 	"maps"
 	"math/rand/v2"
@@ -34,8 +33,6 @@ type Catalog interface {
 	AllTopics() []*catalog.Topic
 	// TopicDeleted tells a deleted topic from one that this node has yet to hear of.
 	TopicDeleted(id format.TopicID) bool
-	// TopicTrashed is true in its place, for as long as the topic can be restored. Its commits are kept meanwhile.
-	TopicTrashed(id format.TopicID) bool
 }
 
 // A Request is one of this package's request types. The machine may keep its slices.
@@ -52,14 +49,14 @@ type machine struct {
 	behind func() bool
 	random *rand.ChaCha8
 	groups map[string]*group
+	// newestTopic is the highest id that has been seen in the catalog.
+	newestTopic format.TopicID
 
 	// storeLatency is for settling.go.
 	storeLatency func() time.Duration
 
 	parts  parts
 	greedy greedy
-	// caller is the maker of any group that the request at hand begins.
-	caller string
 
 	clock
 	noteDue    bool          // at the next tick, whether or not its turn has come
@@ -138,17 +135,10 @@ func recordBytes(key string, value []byte) int {
 	return size
 }
 
-// topicsDigest changes whenever a topic comes or goes. The highest id would not tell of one that is restored.
-func (m *machine) topicsDigest() (digest uint64) {
+func (m *machine) noteNewestTopic() {
 	for _, topic := range m.topics.AllTopics() {
-		digest += uint64(topic.ID) + binary.BigEndian.Uint64(topic.UUID[:])
+		m.newestTopic = max(m.newestTopic, topic.ID)
 	}
-	return digest
-}
-
-// deleted reports whether a topic is gone as far as clients can tell.
-func (m *machine) deleted(id format.TopicID) bool {
-	return m.topics.TopicDeleted(id) || m.topics.TopicTrashed(id)
 }
 
 // newMemberID starts with a name that an operator will recognise, as Kafka's do.

@@ -49,9 +49,6 @@ func (r PendRequest) apply(m *machine, ticket shard.Ticket) error {
 	if err := g.admitPending(r.From, r.Commits); err != nil {
 		return err
 	}
-	if g.forbidsRewind(r.Commits) {
-		return kerr.CoordinatorLoadInProgress
-	}
 	p := g.parts[r.Producer]
 	if p != nil && p.inherited && !p.enlisted {
 		return kerr.CoordinatorLoadInProgress // it may be an earlier transaction's, whose marker was lost

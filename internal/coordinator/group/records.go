@@ -13,7 +13,7 @@ import (
 // A recordKind is the first field of a key. The numbers are stored, and never change.
 //
 //	key                          value, after recordVersion
-//	1 group                      generation, idle since, protocol, that protocol's fields; its maker, if that is known
+//	1 group                      generation, idle since, protocol, that protocol's fields
 //	2 group, topic id, index     offset, leader epoch, metadata
 //	3 group, member              session timeout
 //	4 group, member              instance, client, timeouts, protocols, assignment; marked if it may have a revocation half done
@@ -159,9 +159,6 @@ func encodeGroup(g *group) []byte {
 	e.Uint(uint64(g.generation))
 	e.Uint(uint64(g.idleSince))
 	g.membership.encode(e)
-	if g.maker != "" {
-		e.Text(g.maker)
-	}
 	return e.Buf
 }
 
@@ -174,9 +171,6 @@ func decodeGroup(d *format.Decoder, g *group) {
 		g.membership = decodeConsumer(d, g)
 	default:
 		d.Fail("unknown protocol %d", protocol)
-	}
-	if d.More() {
-		g.maker = d.Text()
 	}
 }
 

@@ -31,8 +31,6 @@ type Config struct {
 	Deputy *deputy.Router
 	// Lists says which shards are in [Coordinator.List]. The default is those that are open.
 	Lists func(format.Shard) bool
-	// WriteVersion is the cluster's. Without it, no id has a maker.
-	WriteVersion func() format.Version
 }
 
 // A Coordinator serves every transactional id: from its shard if that is open on this node, and otherwise as
@@ -107,10 +105,10 @@ func (c *Coordinator) Describe(r DescribeRequest) shard.Pending[Description] {
 }
 
 // List returns the ids of the shards that this node lists, by name.
-func (c *Coordinator) List(ctx context.Context, r ListRequest, wanted func(_ format.Shard, listed bool) bool) (all []Listing, err error) {
+func (c *Coordinator) List(ctx context.Context, r ListRequest) (all []Listing, err error) {
 	var asked []shard.Pending[[]Listing]
 	for id := range format.Shard(format.Shards) {
-		if wanted(id, c.config.Lists(id)) {
+		if c.config.Lists(id) {
 			asked = append(asked, ask[[]Listing](c, id, listKind, r))
 		}
 	}
@@ -146,7 +144,6 @@ func askHere[Answer any](c *Coordinator, id format.Shard, request Request) shard
 		if c.origin.Permit.Check() != nil {
 			return kerr.NotCoordinator
 		}
-		m.caller = c.origin.Maker(c.config.WriteVersion)
 		return request.apply(m, ticket, c.origin.Connection)
 	})
 }

@@ -47,8 +47,6 @@ type machine struct {
 	busy map[string]*id
 	// idBytes is what the ids' own records are charged.
 	idBytes int
-	// caller is the maker of any id that the request at hand begins.
-	caller string
 
 	// now is this owner's ticks, without its pauses. The next owner carries a deadline over by the store's clock.
 	now time.Duration
@@ -89,7 +87,6 @@ const (
 type id struct {
 	machine *machine
 	name    string
-	maker   string // the user who first used it, if that is known
 
 	current Epoch
 	// previous is the epoch before, if the same producer may go on from it. Otherwise it is NoEpoch.
@@ -113,7 +110,7 @@ type id struct {
 	gate part.Gate
 	// nonce is in the sweeps that count.
 	nonce uint64
-	// quiet says that this owner has had no AddRequest since it recorded the last outcome, and no pause that could have cost it one.
+	// quiet says that this owner has had no AddRequest since it recorded the last outcome.
 	quiet   bool
 	waiters []*waiter
 	wake    time.Duration // nothing is due before this
@@ -142,13 +139,6 @@ func newMachine(state *shard.State, now shard.Time, config *Config) (*machine, e
 // Tick lets time pass.
 func (m *machine) Tick(now shard.Time) {
 	m.now += min(now.Elapsed, pause.Long)
-	// A node drops the requests from before a pause, which it measures by other ticks than these.
-	// librdkafka does not repeat an AddRequest once it has begun to abort.
-	if now.Elapsed >= pause.Long-timing.Hiccup {
-		for _, t := range m.ids {
-			t.quiet = t.quiet && len(t.waiters) > 0 // a producer that awaits its outcome has sent none
-		}
-	}
 	m.noteDate(now)
 	m.dateParts()
 	m.countParts()
@@ -330,21 +320,12 @@ func (t *id) dismiss(which func(*waiter) bool) {
 }
 
 // hasRoom also sees that the operator is told if there is none.
-func (m *machine) hasRoom(t *id, growth int) bool {
-	room := m.state.HasRoom(growth) || m.state.HasRoomBesideLargest(t.maker, shard.Resume, growth)
+func (m *machine) hasRoom(name string, growth int) bool {
+	room := m.state.HasRoom(growth)
 	if !room {
-		m.state.NoteNoRoom(slog.String("transactional_id", t.name))
+		m.state.NoteNoRoom(slog.String("transactional_id", name))
 	}
 	return room
-}
-
-// Holdings makes the machine a [shard.Holder].
-func (m *machine) Holdings(add func(maker string, bytes int)) {
-	for key, bytes := range m.state.Charges {
-		if t := m.ids[shard.NameIn(key)]; t != nil {
-			add(t.maker, bytes)
-		}
-	}
 }
 
 func minutes(t time.Time) int64 { return max(t.Unix()/60, 0) }

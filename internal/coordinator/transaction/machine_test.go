@@ -17,7 +17,6 @@ import (
 	"driftlog/internal/log/part"
 	"driftlog/internal/pause"
 	"driftlog/internal/store"
-	"driftlog/test/known"
 )
 
 func TestAnEndMayBeRepeatedAtAnyVersionAndNotReversed(t *testing.T) {
@@ -35,41 +34,6 @@ func TestAnEndMayBeRepeatedAtAnyVersionAndNotReversed(t *testing.T) {
 	wantEqual(r, r.state(), "Ongoing")
 	wantRefusal(r, r.endEpoch(Epoch{99, 0}, commit), kerr.InvalidProducerIDMapping)
 	wantRefusal(r, r.endEpoch(NoEpoch, commit), kerr.InvalidProducerIDMapping)
-}
-
-func TestAnEmptyTransactionAbortsThoughAPauseHasCostItItsAddRequest(t *testing.T) {
-	r := newRig(t)
-	p := r.start()
-	answer(r, r.end(p, commit))
-	r.host.Tick(pause.Long / 2)
-	wantRefusal(r, r.end(p, abort), kerr.InvalidTxnState)
-	r.host.Tick(pause.Long)
-	answer(r, r.end(p, abort))
-}
-
-// The commit's answer never reached the producer.
-func TestAnAbortOfACommittedTransactionIsRefusedAfterAPause(t *testing.T) {
-	r := newRig(t)
-	p := r.start()
-	answer(r, r.end(p, commit))
-	r.host.Tick(pause.Long)
-	if _, err := outcomeOf(r, r.end(p, abort)); err == nil {
-		known.Shows(t, "abort-of-a-commit", "the abort is accepted")
-	} else if err != kerr.InvalidTxnState {
-		t.Fatal(err)
-	}
-}
-
-// Its owner cannot tell that from a producer that missed its commit's answer, and would take the transaction for aborted.
-func TestAnEmptyTransactionAbortsThoughItsAddRequestWasLostOnTheWay(t *testing.T) {
-	r := newRig(t)
-	p := r.start()
-	answer(r, r.end(p, commit))
-	if _, err := outcomeOf(r, r.end(p, abort)); err == kerr.InvalidTxnState {
-		known.Shows(t, "abort-after-a-lost-add", "its abort gets %v", err)
-	} else if err != nil {
-		t.Fatal(err)
-	}
 }
 
 func TestBeforeKIP890AnOutcomeIsReversedOnlyByWhatCouldBeAnEmptyTransaction(t *testing.T) {

@@ -79,7 +79,7 @@ func (m *machine) enlist(t *id, message part.Message) {
 		return // its producer has not waited for the last transaction to end, and its owner will ask again
 	}
 	e := &enlistment{name: message.Part, epoch: from, serial: t.serial, term: message.Term, due: m.now + t.timeout}
-	if e.since = max(m.date().UnixMilli(), 0); !m.hasRoom(t, m.state.Growth(t.partKey(e.name), encodePart(e))) {
+	if e.since = max(m.date().UnixMilli(), 0); !m.hasRoom(t.name, m.state.Growth(t.partKey(e.name), encodePart(e))) {
 		// Room may come back, and a refusal has to be final.
 		t.end(fenced)
 		t.raiseEpoch()
@@ -173,7 +173,7 @@ func (t *id) sweep(w *waiter) {
 
 func (t *id) noteSwept(message part.Message) {
 	m, p, key := t.machine, message.Part.Place, t.sweptKey(message.Part.Place)
-	if _, known := t.swept[p]; known || !t.tainted || message.Nonce != t.nonce || !m.hasRoom(t, m.state.Growth(key, sweptValue)) {
+	if _, known := t.swept[p]; known || !t.tainted || message.Nonce != t.nonce || !m.hasRoom(t.name, m.state.Growth(key, sweptValue)) {
 		return
 	}
 	if t.swept == nil {

@@ -13,7 +13,7 @@ import (
 // A key begins with its kind. The numbers are stored, and never change.
 //
 //	key             value, after recordVersion
-//	16 id           epochs, last outcome, serial, timeout, last use, whether it is tainted; its maker, if that is known
+//	16 id           epochs, last outcome, serial, timeout, last use, whether it is tainted
 //	17 id, part     epoch, serial, term, when it was enlisted and how long it has run, its outcome if that is an abort
 //	18 id, place    nothing: the place has been swept
 const (
@@ -91,9 +91,6 @@ func (t *id) save() {
 	e.Uint(uint64(t.timeout.Milliseconds()))
 	e.Uint(uint64(t.usedAt))
 	e.Bool(t.tainted)
-	if t.maker != "" {
-		e.Text(t.maker)
-	}
 	t.put(e.Buf)
 }
 
@@ -107,9 +104,6 @@ func (t *id) load(d *format.Decoder) {
 	t.current, t.previous, t.lastEpoch = decodeEpoch(d), decodeEpoch(d), decodeEpoch(d)
 	t.last, t.serial = outcome(d.UintUpTo(uint64(fenced))), d.Uint62()
 	t.timeout, t.usedAt, t.tainted = time.Duration(d.Uint31())*time.Millisecond, d.Uint62(), d.Bool()
-	if d.More() {
-		t.maker = d.Text()
-	}
 }
 
 func (t *id) savePart(e *enlistment) { t.machine.state.Put(t.partKey(e.name), encodePart(e)) }
@@ -124,18 +118,13 @@ func encodePart(p *enlistment) []byte {
 	return e.Buf
 }
 
-func decodePart(name part.Name, d *format.Decoder) *enlistment {
+// loadPart gives an open part what is left of its time by the store's clock, or else by its owners' count.
+func (t *id) loadPart(name part.Name, d *format.Decoder) {
 	e := &enlistment{
 		name: name, epoch: decodeEpoch(d), serial: d.Uint62(), term: part.Term(d.Uint31()), since: d.Uint62(),
 		outcome: outcome(d.UintUpTo(uint64(fenced))), stored: true,
 	}
 	e.since, e.ran = e.since&(1<<dateBits-1), time.Duration(e.since>>dateBits)*ranGrain
-	return e
-}
-
-// loadPart gives an open part what is left of its time by the store's clock, or else by its owners' count.
-func (t *id) loadPart(name part.Name, d *format.Decoder) {
-	e := decodePart(name, d)
 	switch m := t.machine; {
 	case e.outcome != undecided:
 	case e.serial < t.serial:

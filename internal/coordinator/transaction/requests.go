@@ -43,12 +43,11 @@ func (r InitRequest) apply(m *machine, ticket shard.Ticket, _ part.Connection) e
 		return kerr.CoordinatorLoadInProgress
 	case t == nil:
 		// Ids leave free as much as they take, in the shard and on its node.
-		if growth := idOverheadBytes + len(r.ID); !m.state.HasShare(m.idBytes+growth) && !m.state.HasRoomBesideLargest(m.caller, shard.Start, growth) {
+		if !m.state.HasShare(m.idBytes + idOverheadBytes + len(r.ID)) {
 			m.state.NoteNoRoom(slog.String("transactional_id", r.ID))
 			return kerr.CoordinatorLoadInProgress
 		}
 		t = m.add(r.ID)
-		t.maker = m.caller
 		t.current, t.timeout = Epoch{r.Spare, 0}, r.Timeout
 	case r.From == NoEpoch, r.From == t.current:
 		t.fence()

@@ -44,9 +44,6 @@ const (
 	// maxProduceEntries is what any node takes at once. One with more memory takes more: see 00_produce_decode.go.
 	maxProduceEntries = 1 << 15
 
-	// maxInflatedAtOnce is the most batches that a request may have, if any is to be decompressed while other connections wait to be read.
-	maxInflatedAtOnce = 8
-
 	// A timeout that is too short for any append is meant for replication, and not for the client's own wait.
 	leastPatience = 500 * time.Millisecond
 	// maxInflating is long after a request's answer was due. It holds its memory meanwhile, and a few bytes can take long to decompress.
@@ -76,8 +73,6 @@ type produce struct {
 	client compat.Produce
 	route  steer.ProduceRoute
 
-	// inflated are the compressed batches that were examined before the request was started.
-	inflated  []batch.Examined
 	appends   []lane.Append
 	undecided atomic.Int32 // how many of them
 	room      int32        // for entries, if that has been awaited
@@ -105,17 +100,7 @@ func (c *call) Ready() bool {
 		return false
 	}
 	c.decoded = producePool.Get().(*produce)
-	return c.decoded.decode(c, body) == nil && !c.decoded.mayWait(c.conn.server, c.decoded.inflateAtOnce)
-}
-
-// inflateAtOnce reports false if a compressed batch needs a turn. Most hold an event or two, which cost less than a goroutine would.
-func (p *produce) inflateAtOnce(records []byte) bool {
-	if len(p.partitions) > maxInflatedAtOnce { // known before the first, or those would be decompressed twice
-		return false
-	}
-	examined, ok := batch.ExamineSmall(records)
-	p.inflated = append(p.inflated, examined)
-	return ok
+	return c.decoded.decode(c, body) == nil && !c.decoded.mayWait(c.conn.server)
 }
 
 func (p *produce) submitAtOnce(c *call) {
@@ -141,7 +126,7 @@ func (s *Server) startProduce(c *call, body []byte) error {
 		}
 	}
 	finder := c.conn.cachedTopicFinder(auth.Write)
-	if p.mayWait(s, func([]byte) bool { return false }) {
+	if p.mayWait(s) {
 		ctx, cancel := c.conn.storeContext()
 		defer cancel()
 		finder.ctx, finder.refreshed = ctx, false
@@ -163,12 +148,12 @@ func (p *produce) ReleaseReply() {
 }
 
 // mayWait reports whether the request needs the catalog refreshed, or a turn to decompress or compress.
-func (p *produce) mayWait(s *Server, inflate func(records []byte) bool) bool {
+func (p *produce) mayWait(s *Server) bool {
 	for ref, partitions := range p.eachTopic {
 		topic := s.cachedTopic(*ref)
 		for i := range partitions {
 			b := batch.First(partitions[i].Records)
-			if !hasPartition(topic, partitions[i].Index) || b != nil && (mismatchesImport(topic, b) || recompresses(topic, b) || b.Codec() != batch.Uncompressed && !inflate(partitions[i].Records)) {
+			if !hasPartition(topic, partitions[i].Index) || b != nil && (b.Codec() != batch.Uncompressed || recompresses(topic, b)) {
 				return true
 			}
 		}
@@ -186,7 +171,7 @@ func (p *produce) submit(c *call, finder *topicFinder) {
 			partition.Refused = forbidden
 		} else if topic, code := finder.topicWith(*partition.Topic, partition.Index); topic == nil {
 			partition.Refused = p.client.TopicMissing(&partition.Attempt, topicError(code))
-		} else if partition.Refused = p.accept(partition, topic, finder); partition.Append == nil {
+		} else if partition.Refused = p.accept(partition, topic); partition.Append == nil {
 			p.noteRefusal(&partition.Attempt)
 		}
 	}
@@ -215,23 +200,19 @@ func (p *produce) begin(c *call) {
 		}
 	}
 	p.client = compat.Produce{Request: c.request(), Acks: p.Acks, Transactional: p.transactionalID != "", Batches: p}
-	p.route = steer.ProduceRoute{Produce: &p.client, Pause: c.conn.pause, Timeout: time.Duration(p.TimeoutMillis) * time.Millisecond}
+	p.route = steer.ProduceRoute{Produce: &p.client, Pause: c.conn.pause}
 	p.client.Begin()
 }
 
 // accept adds a batch to the request's appends, or says why not. It does both for an idempotent batch that the topic's
 // settings forbid, since earlier settings may have let it in, and then its retry must get its offset.
-func (p *produce) accept(partition *producePartition, topic *catalog.Topic, finder *topicFinder) error {
+func (p *produce) accept(partition *producePartition, topic *catalog.Topic) error {
 	try := &partition.Attempt
 	try.Partition = format.Partition{Topic: topic.ID, Index: try.Index}
-	p.conn.server.usage.topics.Of(topic.Name).Produced.Add(int64(len(try.Records)))
 	if err := p.mayExamine(try, topic); err != nil {
 		return err
 	}
-	if b := batch.First(try.Records); b != nil && (topic.Settings.Importing || b.Positioned()) {
-		return p.acceptImported(partition, topic, finder)
-	}
-	valid, digest, contents, err := p.examine(try.Records)
+	valid, digest, contents, err := batch.Examine(try.Records, len(try.Records))
 	if err != nil {
 		return err
 	}
@@ -258,15 +239,6 @@ func (p *produce) accept(partition *producePartition, topic *catalog.Topic, find
 	return err
 }
 
-func (p *produce) examine(records []byte) (valid batch.Batch, digest uint32, _ batch.Contents, _ error) {
-	for _, known := range p.inflated {
-		if len(known.Batch) == len(records) && &known.Batch[0] == &records[0] {
-			return known.Batch, known.Digest, known.Contents, nil
-		}
-	}
-	return batch.Examine(records, len(records))
-}
-
 func (p *produce) mayExamine(try *compat.Attempt, topic *catalog.Topic) error {
 	switch b := batch.First(try.Records); {
 	case p.Acks < -1 || p.Acks > 1:
@@ -283,8 +255,6 @@ func (p *produce) checkKind(b batch.Batch, topic *catalog.Topic) error {
 	switch {
 	case b.Transactional() != (p.transactionalID != ""):
 		return errHalfTransactional
-	case b.Imported():
-		return errImportedMark
 	case topic.Settings.RequiresIdempotence && !b.Idempotent():
 		return errNotIdempotent
 	case b.Codec() == batch.Zstd && p.call.version < wire.ProduceZstdVersion:
@@ -403,11 +373,6 @@ func (p *produce) storedNothing() bool {
 }
 
 func (p *produce) finish() {
-	if p.route.Resets && p.conn.served.Load() {
-		p.conn.Reset("no way to an owner")
-	} else if !p.storedNothing() {
-		raise(&p.conn.served)
-	}
 	p.promise.Keep(p.storedNothing())
 	p.client.Finish()
 	p.route.End() // if the connection has closed, no reply was encoded
@@ -420,8 +385,7 @@ func (p *produce) recycle() {
 	}
 	clear(p.partitions)
 	clear(p.appends)
-	clear(p.inflated)
-	*p = produce{ProduceRequest: p.Emptied(), inflated: p.inflated[:0], partitions: p.partitions[:0], appends: p.appends[:0]}
+	*p = produce{ProduceRequest: p.Emptied(), partitions: p.partitions[:0], appends: p.appends[:0]}
 	producePool.Put(p)
 }
 
@@ -438,7 +402,7 @@ func (p *produce) forbidden() error {
 	case id == "":
 	case len(id) > part.MaxIDBytes:
 		return errLongID
-	case !p.call.caller().Authorize(auth.Write, auth.TransactionalID(id)):
+	case !p.call.caller().Allows(auth.Write, auth.TransactionalID(id)):
 		return errPartDenied
 	case p.Acks == 0:
 		return errUnackedPart

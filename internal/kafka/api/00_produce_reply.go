@@ -9,7 +9,6 @@ import (
 	"driftlog/internal/kafka/compat"
 	"driftlog/internal/kafka/transport"
 	"driftlog/internal/kafka/wire"
-	"driftlog/internal/timing"
 )
 
 // This file answers a Produce request, once its appends are decided or it is overdue.
@@ -25,10 +24,10 @@ func (p *produce) EncodeReply(on transport.Occasion) (sendAt instant, last bool)
 	if verdict.CloseGap > 0 {
 		p.conn.EndApart(verdict.CloseGap)
 	}
-	throttle := s.transport.ThrottleTime(on, patienceOf(p.Acks, p.TimeoutMillis), max(verdict.Throttle, p.route.End(), p.conn.quotaWait(p.client.Key)))
+	throttle := max(s.transport.ThrottleTime(patienceOf(p.Acks, p.TimeoutMillis)), verdict.Throttle, p.route.End())
 	if sendAt = on.Now; !verdict.Failed {
-		// A client that is asked to wait, or whose next request will queue, gains nothing from spaced acks, and each would be a write of its own.
-		if p.Acks != 0 && throttle == 0 && s.transport.Backlog() < timing.Tick {
+		// A client that is asked to wait gains nothing from spaced acks, and each would be a write of its own.
+		if p.Acks != 0 && throttle == 0 {
 			sendAt = p.pace(on)
 		}
 		s.metrics.ackSeconds.Observe((sendAt - p.call.Arrived()).Seconds())
@@ -38,12 +37,6 @@ func (p *produce) EncodeReply(on transport.Occasion) (sendAt instant, last bool)
 	}
 	// A closed connection is all that can tell a producer that wants no acks to look for the owner again.
 	return sendAt, verdict.Last || verdict.Failed && p.Acks == 0
-}
-
-// MayWait makes it [transport.PatientWork]. A client still hears at the usual time that the store cannot be reached.
-func (p *produce) MayWait(waited time.Duration) bool {
-	s := p.conn.server
-	return p.route.AwaitedOwner.Load() && waited < timing.Patience && s.backend.Routes.Forwards() && !s.config.Doors.StoreSilent()
 }
 
 func (s *Server) takesAppends(p format.Partition) bool {

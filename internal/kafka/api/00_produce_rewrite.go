@@ -69,7 +69,7 @@ func (p *produce) findOriginalTimes() {
 func (c *conn) appendTimeAt(ctx context.Context, partition format.Partition, offset int64) int64 {
 	for ctx.Err() == nil {
 		reads := []lane.Read{{Partition: partition, LeaderEpoch: lane.AnyLeaderEpoch, Offset: offset, MaxBytes: 1, Consumer: c.id}}
-		changed := c.server.backend.Reader.Read(ctx, reads, 1).Changed
+		changed := c.server.backend.Reader.Read(ctx, reads, 1)
 		if reads[0].Err != nil {
 			break
 		}

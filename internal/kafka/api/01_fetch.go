@@ -28,8 +28,8 @@ import (
 type Reader interface {
 	// Read fills in what is in memory, in order, up to maxBytes in all but at least one batch,
 	// and starts to load what is not. It waits only to confirm an ErrOutOfRange.
-	// The watch says when reading again might give more.
-	Read(ctx context.Context, reads []lane.Read, maxBytes int) lane.Watch
+	// The channel is closed when reading again might give more.
+	Read(ctx context.Context, reads []lane.Read, maxBytes int) (changed <-chan struct{})
 	// Lookup answers all the questions, sharing their round trips to the store.
 	Lookup(ctx context.Context, lookups []lane.Lookup)
 }
@@ -118,7 +118,6 @@ func (f *fetch) run() {
 	f.route = steer.FetchRoute{Request: f.client.Request, Rack: f.Rack}
 	f.client.Begin()
 	f.MaxBytes = min(f.MaxBytes, max(c.conn.NextPortion(), f.MinBytes))
-	f.keepToQuota()
 	session, incremental, code := c.conn.joinSession(f)
 	if code == 0 {
 		f.findPartitions()
@@ -130,20 +129,12 @@ func (f *fetch) run() {
 		f.client.DoneReading(f.server.now())
 		f.setErrorCodes(session != nil)
 		f.withholdRevoked()
-		if slices.ContainsFunc(f.partitions, func(p *fetchPartition) bool { return p.code == compat.CodeRetry }) {
-			f.route.NoteRefusal(f.server.now())
-		}
 		f.server.backend.ReadMeter.Sent(f.reads)
 		code = f.refuseWhole()
 	}
 	f.encodeReply(code, session, incremental)
 	for _, p := range f.partitions {
 		p.read, p.code, p.hint, p.preferred = nil, 0, wire.LeaderHint{}, preferredReplica{}
-	}
-	if f.route.Ends && c.conn.served.Load() {
-		c.conn.Dismiss(true)
-	} else if slices.ContainsFunc(f.reads, func(r lane.Read) bool { return r.Err == nil }) {
-		raise(&c.conn.served)
 	}
 	f.client.End(f.server.now())
 	f.recycle()
@@ -222,11 +213,11 @@ func (p *fetchPartition) follow(r steer.Redirect) {
 
 // poll reads until there is something worth an answer, or the time is up.
 func (f *fetch) poll() {
-	f.call.conn.visits.polls.Add(1)
-	defer f.call.conn.visits.polls.Add(-1)
+	f.server.config.Visits.polls.Add(1)
+	defer f.server.config.Visits.polls.Add(-1)
 	awaitedOwners, lastChance, charged := false, false, f.call.Charged()
 	for {
-		watch, found := f.readAll()
+		changed, found := f.readAll()
 		switch patience := f.patience(found); {
 		case !f.chargeForPieces(charged, found.bytes):
 		case found.misdirected && !found.served && !awaitedOwners:
@@ -237,7 +228,6 @@ func (f *fetch) poll() {
 			f.call.conn.UsedPortion(found.bytes)
 			return
 		default:
-			changed, stopWatching := watch.Begin(f.reads)
 			f.dropBatches()
 			if found.loading {
 				lastChance = !f.await(context.Background(), changed, patience)
@@ -245,7 +235,7 @@ func (f *fetch) poll() {
 				// Clients may ask where to go, and where to resume, on the connections that they fetch on.
 				f.call.conn.Hold(context.Background(), func(held context.Context) { lastChance = !f.await(held, changed, patience) })
 			}
-			if stopWatching(); f.server.nodes.HasNews() {
+			if f.server.nodes.HasNews() {
 				f.redirect()
 			}
 		}
@@ -262,7 +252,7 @@ type findings struct {
 	endless bool
 }
 
-func (f *fetch) readAll() (watch lane.Watch, found findings) {
+func (f *fetch) readAll() (changed <-chan struct{}, found findings) {
 	ctx, cancel := f.call.conn.storeContext()
 	defer cancel()
 	f.dropBatches()
@@ -270,7 +260,7 @@ func (f *fetch) readAll() (watch lane.Watch, found findings) {
 	for i := range f.reads {
 		f.reads[i].Waited = waited
 	}
-	watch = f.server.backend.Reader.Read(ctx, f.reads, f.MaxBytes)
+	changed = f.server.backend.Reader.Read(ctx, f.reads, f.MaxBytes)
 	found.failed = len(f.reads) < len(f.partitions)
 	for i := range f.reads {
 		read := &f.reads[i]
@@ -280,7 +270,7 @@ func (f *fetch) readAll() (watch lane.Watch, found findings) {
 		found.failed, found.served = found.failed || read.Err != nil, found.served || read.Err == nil
 		found.misdirected = found.misdirected || misdirected(read.Err)
 	}
-	return watch, found
+	return changed, found
 }
 
 func misdirected(err error) bool {
@@ -308,7 +298,7 @@ func (f *fetch) patience(found findings) time.Duration {
 	case found.bytes >= f.MinBytes || f.isBehind():
 		return 0
 	}
-	return f.route.IdleWait(f.MaxWait) - waited
+	return f.MaxWait - waited
 }
 
 // isBehind reports whether a read stopped short of its partition's end. Waiting cannot add to it.
@@ -329,14 +319,10 @@ func (f *fetch) isBehind() bool {
 func (f *fetch) await(ctx context.Context, changed <-chan struct{}, patience time.Duration) bool {
 	timer := time.NewTimer(patience)
 	defer timer.Stop()
-	var news <-chan struct{}
-	if f.call.conn.door() == nil { // a door's clients are never redirected
-		news = f.server.nodes.News()
-	}
 	select {
 	case <-changed:
 		return true
-	case <-news:
+	case <-f.server.nodes.News():
 		return true
 	case <-timer.C:
 	case <-ctx.Done():

@@ -10,7 +10,6 @@ import (
 
 	"github.com/twmb/franz-go/pkg/kerr"
 
-	"driftlog/internal/audit"
 	"driftlog/internal/catalog"
 	"driftlog/internal/pause"
 )
@@ -63,7 +62,7 @@ func (s *Server) createMissing(ctx context.Context, topics []foundTopic) {
 			found.code = codeTopicDenied
 		default:
 			found.code = kerr.LeaderNotAvailable.Code
-			if c := s.beginCreating(found.ref.Name, pause.PermitOf(ctx), audit.ActorOf(ctx)); c != nil {
+			if c := s.beginCreating(found.ref.Name, pause.PermitOf(ctx)); c != nil {
 				begun[found] = c
 			}
 		}
@@ -89,7 +88,7 @@ func (s *Server) createMissing(ctx context.Context, topics []foundTopic) {
 }
 
 // beginCreating joins the attempt that is under way, if there is one. It returns nil if there is no room for another.
-func (s *Server) beginCreating(name string, permit *pause.Permit, actor audit.Actor) *creation {
+func (s *Server) beginCreating(name string, permit *pause.Permit) *creation {
 	u := &s.firstUses
 	u.mu.Lock()
 	defer u.mu.Unlock()
@@ -102,7 +101,7 @@ func (s *Server) beginCreating(name string, permit *pause.Permit, actor audit.Ac
 	c := &creation{done: make(chan struct{})}
 	u.byName[name] = c
 	u.running.Go(func() {
-		c.refused = s.createOnFirstUse(audit.By(pause.With(s.ctx, permit), actor), name)
+		c.refused = s.createOnFirstUse(name, permit)
 		u.mu.Lock()
 		defer u.mu.Unlock()
 		delete(u.byName, name)
@@ -111,11 +110,11 @@ func (s *Server) beginCreating(name string, permit *pause.Permit, actor audit.Ac
 	return c
 }
 
-func (s *Server) createOnFirstUse(ctx context.Context, name string) (refused bool) {
+func (s *Server) createOnFirstUse(name string, permit *pause.Permit) (refused bool) {
 	if s.backend.Topics.TopicByName(name) != nil { // by the attempt before
 		return false
 	}
-	ctx, cancel := context.WithTimeout(ctx, defaultAdminTimeout)
+	ctx, cancel := context.WithTimeout(pause.With(s.ctx, permit), defaultAdminTimeout)
 	defer cancel()
 	err := s.backend.Admin.CreateOnFirstUse(ctx, name)
 	switch code, _ := adminOutcome(err); {

@@ -106,9 +106,6 @@ func (s *Server) partitionList(key partitionListKey, flexible bool) partitionLis
 			p := routes.partition(topic, index)
 			e.MetadataPartition(&p, key.version)
 			lane, placed := s.backend.Routes.CrewOf(format.Partition{Topic: topic.ID, Index: index})
-			if !placed {
-				lane = topic.Lanes[index]
-			}
 			listed[index] = steer.PartitionRoute{Lane: lane, Placed: placed, Served: p.ErrorCode == 0, LeaderEpoch: p.LeaderEpoch, Replicas: p.Replicas}
 		}
 		list = partitionList{key, flexible, e.Buf, routes.brokers, listed}
@@ -149,7 +146,7 @@ func (r metadataReply) size() (bytes int) {
 func (r metadataReply) encodeReply(c *call) {
 	e := c.beginReply()
 	if r.Version >= 3 {
-		e.Int32(c.throttleMillis())
+		e.Int32(0) // throttle time
 	}
 	e.Length(len(r.Brokers))
 	for _, broker := range r.Brokers {
@@ -198,11 +195,7 @@ func (r metadataReply) encodeTopic(e *wire.Encoder, t listedTopic, splices []tra
 		e.Buf = append(e.Buf, id[:]...)
 	}
 	if r.Version >= 1 {
-		internal := byte(0)
-		if t.internal() {
-			internal = 1
-		}
-		e.Buf = append(e.Buf, internal)
+		e.Buf = append(e.Buf, 0) // not internal
 	}
 	switch {
 	case len(t.partitions) == 0:

@@ -5,13 +5,13 @@ package api
 import (
 	"errors"
 	"sync/atomic"
+	"time"
 
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"driftlog/internal/auth"
 	"driftlog/internal/coordinator/group"
-	"driftlog/internal/coordinator/shard"
 	"driftlog/internal/kafka/compat"
 	"driftlog/internal/kafka/wire"
 )
@@ -59,21 +59,12 @@ func (s *Server) offsetCommit(c *call, req *kmsg.OffsetCommitRequest) {
 	// This is within what the request was admitted with.
 	c.RaiseCharge(c.Charged() + footprintOf(req).bytes() + len(commit.Commits)*(commitBytes+len(req.Group)))
 	version, permit, rejoins := req.Version, c.permit, c.conn.client.RejoinsIfRedirected()
-	commit.Serial = c.conn.committing.begin(s.now())
-	attempt, unrecorded := c.beginCommits(ctx, req.Group, commit.From, commit.Commits, false)
-	var pending shard.Pending[[]error]
-	name, from := commit.Group, commit.From
-	if c.conn.disowned.bars(commit) {
-		pending = shard.Refused[[]error](kerr.UnknownMemberID)
-	} else if unrecorded == nil {
-		pending = ifAllowed(c.caller(), auth.Read, req.Group, c.groups().Commit, commit)
-	} else {
-		pending = shard.Refused[[]error](errNotRecorded)
-	}
+	serial := c.conn.committing.begin(s.now())
+	pending := ifAllowed(c.caller(), auth.Read, req.Group, c.groups().Commit, commit)
 	replyWhenStored(s, c, pending, func(errs []error, err error) kmsg.Response {
-		attempt.end(s.ctx, errs, err)
-		c.conn.committing.end()
-		c.conn.noteOutcome(name, from, err)
+		if c.conn.committing.end(); serial && err == nil {
+			s.hurry(commit.Group)
+		}
 		if errors.Is(err, kerr.GroupIDNotFound) && version < groupNotFoundVersion {
 			err = kerr.IllegalGeneration
 		}
@@ -90,6 +81,10 @@ func (s *Server) offsetCommit(c *call, req *kmsg.OffsetCommitRequest) {
 	})
 }
 
+// serialCommitPeriod is the longest from one commit to the next, for a member that waits on them. Those that commit
+// by a timer do so less often, and so does any member of a cluster that is overloaded.
+const serialCommitPeriod = 400 * time.Millisecond
+
 // committing is what one connection's commits, and a member's questions about them, have shown.
 type committing struct {
 	lastAt     atomic.Int64
@@ -99,7 +94,14 @@ type committing struct {
 // begin reports whether a commit came soon after the last, and yet after that was answered.
 func (c *committing) begin(now instant) (serial bool) {
 	last := instant(c.lastAt.Swap(int64(now)))
-	return c.unanswered.Add(1) == 1 && last > 0 && now-last < group.SerialPeriod
+	return c.unanswered.Add(1) == 1 && last > 0 && now-last < serialCommitPeriod
 }
 
 func (c *committing) end() { c.unanswered.Add(-1) }
+
+// hurry does nothing at a deputy, whose own flushes nobody is waiting on.
+func (s *Server) hurry(group string) {
+	if owner, _ := s.backend.Coordinators.Home(group); s.config.Hurry != nil && owner.ID == s.backend.Routes.Self().ID {
+		s.config.Hurry(time.Now().Add(serialCommitPeriod))
+	}
+}

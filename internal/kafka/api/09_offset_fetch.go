@@ -70,15 +70,17 @@ func (s *Server) weighWaitingCommits(req *kmsg.OffsetFetchRequest) (bytes int) {
 
 func (s *Server) offsetFetch(ctx context.Context, req *kmsg.OffsetFetchRequest) (respond func() kmsg.Response) {
 	groups, byID := askedGroups(req), req.Version >= commitsByIDVersion
-	c, clientID := connOf(ctx), callOf(ctx).clientID
-	// Sarama and aiokafka ask about one partition after another as they start. A monitor may too, and is in no hurry.
-	serial := c.committing.begin(s.now()) && c.client.IsMember() && len(groups) == 1
+	c := connOf(ctx)
+	serial := c.committing.begin(s.now())
 	c.client.BeginOffsetFetch(s.now())
-	commits, errs := s.fetchCommits(ctx, groups, byID, req.RequireStable, serial)
+	commits, errs := s.fetchCommits(ctx, groups, byID, req.RequireStable)
 	refused := slices.ContainsFunc(errs, func(err error) bool { return kerr.IsRetriable(kerr.ErrorForCode(compat.GroupCode(err))) })
 	unstable := len(groups) == 1 && slices.ContainsFunc(commits[0], func(commit group.Commit) bool { return commit.Unstable })
 	c.client.EndOffsetFetch(s.now(), refused, unstable)
-	c.committing.end()
+	// Sarama and aiokafka ask about one partition after another as they start. A monitor may too, and is in no hurry.
+	if c.committing.end(); serial && c.client.IsMember() && len(groups) == 1 && errs[0] == nil {
+		s.hurry(groups[0].Group)
+	}
 	return func() kmsg.Response {
 		outcomes := make([]kmsg.OffsetFetchResponseGroup, len(groups))
 		for i, asked := range groups {
@@ -87,9 +89,6 @@ func (s *Server) offsetFetch(ctx context.Context, req *kmsg.OffsetFetchRequest) 
 				outcomes[i].Topics = s.allCommits(callerOf(ctx), commits[i])
 			} else if errs[i] == nil {
 				outcomes[i].Topics = s.askedCommits(callerOf(ctx), asked, byID, commits[i])
-			}
-			if clientID != format.ImporterClientID {
-				hideImportMarks(outcomes[i].Topics)
 			}
 			c.client.AmendCommits(req, asked, &outcomes[i])
 		}
@@ -102,13 +101,12 @@ func (s *Server) offsetFetch(ctx context.Context, req *kmsg.OffsetFetchRequest) 
 
 // fetchCommits must read the catalog, or a name could bring the commits of a topic that has been
 // deleted and made again. It asks the coordinator meanwhile, and again only if a name has moved.
-func (s *Server) fetchCommits(ctx context.Context, groups []askedGroup, byID, stable, serial bool) (commits [][]group.Commit, errs []error) {
+func (s *Server) fetchCommits(ctx context.Context, groups []askedGroup, byID, stable bool) (commits [][]group.Commit, errs []error) {
 	caller := callerOf(ctx)
 	requests := make([]group.FetchRequest, len(groups))
 	pending := make([]shard.Pending[[]group.Commit], len(groups))
 	for i, asked := range groups {
 		requests[i] = s.commitsRequest(asked, byID, stable)
-		requests[i].Serial = serial
 		pending[i] = ifAllowed(caller, auth.Describe, asked.Group, callOf(ctx).groups().Fetch, requests[i])
 	}
 	refreshErr := s.backend.Topics.RefreshTopics(ctx)
@@ -171,7 +169,6 @@ func (s *Server) askedCommits(caller *auth.Session, asked askedGroup, byID bool,
 		for _, index := range t.Partitions {
 			fetched := fetchedCommit(index, noCommit)
 			if denied {
-				caller.Authorize(auth.Describe, auth.Topic(foundTopic{ref: ref, topic: topic}.name())) // for its record
 				fetched.ErrorCode = codeTopicDenied
 			} else if topic != nil {
 				p := format.Partition{Topic: topic.ID, Index: index}
@@ -189,16 +186,6 @@ func (s *Server) askedCommits(caller *auth.Session, asked askedGroup, byID bool,
 		topics = append(topics, outcome)
 	}
 	return topics
-}
-
-func hideImportMarks(topics []fetchedTopic) {
-	for _, topic := range topics {
-		for i := range topic.Partitions {
-			if epoch := &topic.Partitions[i].LeaderEpoch; *epoch == format.ImportedCommit {
-				*epoch = compat.NoLeaderEpoch
-			}
-		}
-	}
 }
 
 func fetchedCommit(index int32, commit group.Commit) fetchedPartition {

@@ -17,8 +17,7 @@ import (
 // Coordinators says where groups and transactional ids are served.
 type Coordinators interface {
 	// Coordinator is the owner of a group's lane or its deputy, or this node for as long as the lane has no owner.
-	// If the client is to dial that node, it must answer before it is named.
-	Coordinator(ctx context.Context, group string, dialled bool) (named wire.Broker, ok bool)
+	Coordinator(ctx context.Context, group string) (named wire.Broker, ok bool)
 	// Home is that owner, or has the id -1. direct says that it is another node, and is the one that Coordinator names.
 	Home(group string) (owner wire.Broker, direct bool)
 }
@@ -30,8 +29,8 @@ const (
 )
 
 func (s *Server) findCoordinator(ctx context.Context, req *kmsg.FindCoordinatorRequest) kmsg.Response {
-	raise(&connOf(ctx).visits.asked)
-	if wait := connOf(ctx).route.Delay(callOf(ctx).request(), s.now()); wait.Owners || !wait.None && req.CoordinatorType != groupCoordinator {
+	raise(&s.config.Visits.asked)
+	if req.CoordinatorType != groupCoordinator || connOf(ctx).route.Delay(callOf(ctx).request(), s.now()).Owners {
 		awaitOwners(ctx)
 	}
 	if req.Version < manyKeysVersion {
@@ -52,19 +51,19 @@ func (s *Server) coordinatorOf(ctx context.Context, kind int8, key string) kmsg.
 	switch caller := callerOf(ctx); {
 	case kind != groupCoordinator && kind != transactionCoordinator:
 		c.ErrorCode, c.ErrorMessage = kerr.InvalidRequest.Code, new("only consumer groups and transactions are supported")
-	case kind == groupCoordinator && !caller.Authorize(auth.Describe, auth.Group(key)):
+	case kind == groupCoordinator && !caller.Allows(auth.Describe, auth.Group(key)):
 		c.ErrorCode = codeGroupDenied
-	case kind == transactionCoordinator && !caller.Authorize(auth.Describe, auth.TransactionalID(key)):
+	case kind == transactionCoordinator && !caller.Allows(auth.Describe, auth.TransactionalID(key)):
 		c.ErrorCode = codeTransactionDenied
 	default:
-		named, ok := s.backend.Coordinators.Coordinator(ctx, key, connOf(ctx).door() == nil)
+		named, ok := s.backend.Coordinators.Coordinator(ctx, key)
 		var told wire.Broker
 		if ok {
 			told, ok = connOf(ctx).route.Coordinator(named, key, kind == groupCoordinator, s.now())
 		}
 		if ok {
 			c.NodeID, c.Host, c.Port, c.ErrorMessage = told.ID, told.Host, told.Port, s.deputyNote(named, key)
-			connOf(ctx).visits.sought.Or(1 << (named.ID % 64))
+			s.config.Visits.sought.Or(1 << (named.ID % 64))
 		} else {
 			c.ErrorCode = kerr.CoordinatorNotAvailable.Code
 		}

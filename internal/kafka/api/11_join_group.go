@@ -42,7 +42,6 @@ func (c *call) joinOf(req *kmsg.JoinGroupRequest) group.JoinRequest {
 
 func (s *Server) joinGroup(c *call, req *kmsg.JoinGroupRequest) {
 	join, member := c.joinOf(req), req.MemberID
-	c.conn.disowned.Store(nil)
 	for i := range join.Protocols {
 		join.Protocols[i].Metadata = bytes.Clone(join.Protocols[i].Metadata) // so that a member does not pin the whole request
 	}

@@ -34,7 +34,7 @@ func (s *Server) heartbeat(c *call, req *kmsg.HeartbeatRequest) {
 	once.AwaitsCommits = reconnected || c.conn.client.AwaitsCommits(s.now())
 	pending := ifAllowed(c.caller(), auth.Read, req.Group, c.groups().Heartbeat, once)
 	replyWhenStored(s, c, pending, func(_ struct{}, err error) kmsg.Response {
-		if c.conn.noteOutcome(beat.Group, beat.From, err); err == nil {
+		if err == nil {
 			c.conn.lastHeartbeat.Store(&acceptedHeartbeat{beat, s.now()})
 		}
 		return &kmsg.HeartbeatResponse{ErrorCode: c.conn.client.HeartbeatCode(c.conn.coordinatorError(err))}

@@ -39,7 +39,7 @@ func (s *Server) createTopics(ctx context.Context, req *kmsg.CreateTopicsRequest
 }
 
 func mayCreate(caller *auth.Session, topic string) bool {
-	return caller.Allows(auth.Create, auth.Cluster) || caller.Authorize(auth.Create, auth.Topic(topic))
+	return caller.Allows(auth.Create, auth.Cluster) || caller.Allows(auth.Create, auth.Topic(topic))
 }
 
 func (s *Server) createTopic(ctx context.Context, asked kmsg.CreateTopicsRequestTopic, dryRun bool, outcome *kmsg.CreateTopicsResponseTopic) error {
@@ -56,9 +56,6 @@ func (s *Server) createTopic(ctx context.Context, asked kmsg.CreateTopicsRequest
 			return errNullSetting
 		}
 		overrides[config.Name] = *config.Value
-	}
-	if err := mayChangeImport(callerOf(ctx), nil, overrides); err != nil {
-		return err
 	}
 	topic, err := s.backend.Admin.CreateTopic(ctx, asked.Topic, partitions, overrides, dryRun)
 	if err != nil {

@@ -1,4 +1,4 @@
-// DeleteTopics, v0 to v6. A tagged field of Driftlog's own lists, restores and purges the topics that it has deleted.
+// DeleteTopics, v0 to v6.
 
 package api
 
@@ -8,7 +8,6 @@ import (
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"driftlog/internal/auth"
-	"driftlog/internal/format"
 )
 
 func (s *Server) deleteTopics(ctx context.Context, req *kmsg.DeleteTopicsRequest) kmsg.Response {
@@ -27,8 +26,5 @@ func (s *Server) deleteTopics(ctx context.Context, req *kmsg.DeleteTopicsRequest
 		outcome.ErrorCode, outcome.ErrorMessage = adminOutcome(err)
 		return outcome
 	})
-	if question, found := s.trashQuestion(req); found {
-		resp.UnknownTags.Set(format.TrashTag, s.answerAboutTrash(finder, question))
-	}
 	return resp
 }

@@ -24,7 +24,7 @@ func (s *Server) addPartitionsToTxn(c *call, req *kmsg.AddPartitionsToTxnRequest
 	ctx, cancel := c.conn.storeContext()
 	defer cancel()
 	finder := s.newTopicFinder(ctx, auth.Write)
-	allowed := c.caller().Authorize(auth.Write, auth.TransactionalID(req.TransactionalID))
+	allowed := c.caller().Allows(auth.Write, auth.TransactionalID(req.TransactionalID))
 
 	add := transaction.AddRequest{ID: req.TransactionalID, From: transaction.Epoch{ProducerID: req.ProducerID, Number: req.ProducerEpoch}}
 	resp, refused := kmsg.NewPtrAddPartitionsToTxnResponse(), !allowed

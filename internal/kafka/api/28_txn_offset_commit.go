@@ -53,16 +53,13 @@ func (s *Server) txnOffsetCommit(c *call, req *kmsg.TxnOffsetCommitRequest) {
 
 	c.RaiseCharge(c.Charged() + footprintOf(req).bytes() + len(pend.Commits)*(commitBytes+len(req.Group)))
 	pending := shard.Refused[[]error](kerr.OperationNotAttempted) // which no partition then shows
-	attempt, unrecorded := c.beginCommits(ctx, req.Group, pend.From, pend.Commits, true)
-	if unrecorded != nil {
-		pending = shard.Refused[[]error](errNotRecorded)
-	} else if len(pend.Commits) > 0 {
+	if len(pend.Commits) > 0 {
 		c.showConnection()
 		pending = c.groups().Pend(pend)
 	}
 	staysOpen := c.request().NeedsItsConnection()
 	replyWhenStored(s, c, pending, func(errs []error, err error) kmsg.Response {
-		if attempt.end(s.ctx, errs, err); staysOpen {
+		if staysOpen {
 			err = c.conn.renew(err)
 		}
 		shared := c.conn.transactionCode(err, false)
@@ -77,9 +74,9 @@ func (s *Server) txnOffsetCommit(c *call, req *kmsg.TxnOffsetCommitRequest) {
 
 func (s *Server) pendRefusal(caller *auth.Session, pend group.PendRequest) int16 {
 	switch id := pend.Producer.TransactionalID; {
-	case !caller.Authorize(auth.Write, auth.TransactionalID(id)):
+	case !caller.Allows(auth.Write, auth.TransactionalID(id)):
 		return codeTransactionDenied
-	case !caller.Authorize(auth.Read, auth.Group(pend.Group)):
+	case !caller.Allows(auth.Read, auth.Group(pend.Group)):
 		return codeGroupDenied
 	case !transaction.ValidID(id):
 		return kerr.InvalidRequest.Code

@@ -67,11 +67,11 @@ func (k resourceKey) check(caller *auth.Session, op auth.Operation) error {
 	switch k.kind {
 	case kmsg.ConfigResourceTypeTopic:
 	case kmsg.ConfigResourceTypeBroker:
-		if !caller.Authorize(op, auth.Cluster) {
+		if !caller.Allows(op, auth.Cluster) {
 			return errClusterDenied
 		}
 	case kmsg.ConfigResourceTypeGroupConfig:
-		if !caller.Authorize(op, auth.Group(k.name)) {
+		if !caller.Allows(op, auth.Group(k.name)) {
 			return compat.Refuse(codeGroupDenied, "no ACL allows this on the group")
 		}
 		if k.name == "" {
@@ -137,7 +137,7 @@ func (s *Server) settingsOf(key resourceKey, finder *topicFinder) ([]describedSe
 		if err := finder.refresh(); err != nil {
 			return nil, err
 		}
-		return s.describeBroker(connOf(finder.ctx), key.name)
+		return s.describeBroker(key.name)
 	}
 	topic, err := finder.newest(wire.TopicRef{Name: key.name})
 	if err != nil {
@@ -154,13 +154,13 @@ func describeTopic(overrides map[string]string) []describedSetting {
 }
 
 // describeBroker takes an id. With none it gives only what has been set for the cluster, as Kafka does.
-func (s *Server) describeBroker(c *conn, id string) ([]describedSetting, error) {
+func (s *Server) describeBroker(id string) ([]describedSetting, error) {
 	cluster := s.backend.Topics.ClusterSettings()
 	settings := describeSettings(cluster.Known(), cluster.Overrides, kmsg.ConfigSourceDynamicDefaultBrokerConfig)
 	if id == "" {
 		return slices.DeleteFunc(settings, func(s describedSetting) bool { return s.IsDefault }), nil
 	}
-	brokers, self := c.route.Brokers()
+	brokers := s.newRouteView().brokers
 	i := slices.IndexFunc(brokers, func(b wire.Broker) bool { return strconv.Itoa(int(b.ID)) == id })
 	if i < 0 {
 		return nil, compat.Refuse(kerr.InvalidRequest.Code, "no such broker")
@@ -173,7 +173,7 @@ func (s *Server) describeBroker(c *conn, id string) ([]describedSetting, error) 
 	if broker.Zone != "" {
 		flags["broker.rack"] = broker.Zone
 	}
-	if broker.ID == self.ID && c.door() == nil { // clients ask each about itself
+	if broker.ID == s.backend.Routes.Self().ID { // clients ask each about itself
 		flags["listeners"] = s.config.listener(s.config.Listen)
 	}
 	settings = append(settings, describeFixed(brokerSettings, flags)...)

@@ -5,13 +5,11 @@ package api
 import (
 	"cmp"
 	"context"
-	"maps"
 
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"driftlog/internal/auth"
-	"driftlog/internal/catalog"
 	"driftlog/internal/kafka/compat"
 	"driftlog/internal/kafka/wire"
 )
@@ -21,8 +19,7 @@ func (s *Server) alterConfigs(ctx context.Context, req *kmsg.AlterConfigsRequest
 	finder := s.newTopicFinder(ctx, auth.AlterConfigs)
 	resp.Resources = sideBySide(req.Resources, func(asked kmsg.AlterConfigsRequestResource) kmsg.AlterConfigsResponseResource {
 		err := s.configure(finder, resourceKey{asked.ResourceType, asked.ResourceName}, req.ValidateOnly, func(overrides map[string]string) {
-			// A tool that knows nothing of the protection must not lift it.
-			maps.DeleteFunc(overrides, func(name, value string) bool { return name != catalog.Protection || value != "true" })
+			clear(overrides)
 			for _, config := range asked.Configs {
 				if config.Value != nil {
 					overrides[config.Name] = *config.Value
@@ -60,18 +57,6 @@ func (s *Server) configure(finder *topicFinder, key resourceKey, dryRun bool, ed
 	topic, err := finder.newest(wire.TopicRef{Name: key.name})
 	if err != nil {
 		return err
-	}
-	changed := map[string]string{}
-	maps.Copy(changed, topic.Overrides)
-	edit(changed)
-	if source, imported := topic.Overrides[catalog.ImportSource]; imported && changed[catalog.ImportSource] == "" {
-		changed[catalog.ImportSource] = source // it outlives the cutover, and AlterConfigs leaves out what it does not name
-	}
-	if err := mayChangeImport(finder.caller, topic.Overrides, changed); err != nil {
-		return err
-	}
-	if !finder.caller.Allows(auth.Alter, auth.Cluster) {
-		edit = sparingImport(edit)
 	}
 	return s.backend.Admin.ConfigureTopic(finder.ctx, topic.ID, edit, dryRun)
 }

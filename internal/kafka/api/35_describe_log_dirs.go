@@ -1,6 +1,5 @@
 // DescribeLogDirs, v0 to v4. It is how tools learn a topic's size. A node has no disk, so it shows
 // one folder of unknown capacity, with the partitions that it owns.
-// A door's broker shows those that it leads.
 
 package api
 
@@ -40,7 +39,7 @@ func (s *Server) describeLogDirs(ctx context.Context, req *kmsg.DescribeLogDirsR
 	for _, topic := range s.backend.Topics.AllTopics() {
 		for index := range topic.Partitions() {
 			_, asked := slices.BinarySearch(wanted[topic.Name], index)
-			if (req.Topics != nil && !asked) || !connOf(ctx).route.ListsPartition(format.Partition{Topic: topic.ID, Index: index}) {
+			if (req.Topics != nil && !asked) || !s.owns(format.Partition{Topic: topic.ID, Index: index}) {
 				continue
 			}
 			questions.ask(topic.Name, index, size, func(answer lane.Lookup, code int16) {

@@ -22,10 +22,9 @@ func (s *Server) describeCluster(ctx context.Context, req *kmsg.DescribeClusterR
 		resp.ErrorCode, resp.ErrorMessage = kerr.MismatchedEndpointType.Code, new("Driftlog has no controllers")
 		return resp
 	}
-	brokers, self := connOf(ctx).route.Brokers()
-	resp.ClusterID, resp.ControllerID = s.backend.Routes.ClusterID(), self.ID
+	resp.ClusterID, resp.ControllerID = s.backend.Routes.ClusterID(), s.backend.Routes.Self().ID
 	resp.ClusterAuthorizedOperations = authorizedOperations(ctx, req.IncludeClusterAuthorizedOperations, auth.Cluster)
-	for _, broker := range brokers {
+	for _, broker := range s.newRouteView().brokers {
 		resp.Brokers = append(resp.Brokers,
 			kmsg.DescribeClusterResponseBroker{NodeID: broker.ID, Host: broker.Host, Port: broker.Port, Rack: nullIfEmpty(broker.Zone)})
 	}
@@ -42,8 +41,6 @@ func (s *Server) clusterStatus(ctx context.Context) []byte {
 	for _, visible := range s.visibleTopics(ctx) {
 		topics = append(topics, visible.topic)
 	}
-	status := s.config.Status(topics)
-	status.ThroughDoor = connOf(ctx).door() != nil
-	encoded, _ := json.Marshal(status) // strings and numbers always encode
-	return encoded
+	status, _ := json.Marshal(s.config.Status(topics)) // strings and numbers always encode
+	return status
 }

@@ -37,7 +37,7 @@ func (s *Server) listTransactions(ctx context.Context, req *kmsg.ListTransaction
 	}
 
 	s.backend.Routes.AwaitOwners(ctx)
-	listings, err := callOf(ctx).transactions().List(ctx, list, connOf(ctx).route.ListsShard)
+	listings, err := callOf(ctx).transactions().List(ctx, list)
 	if err != nil {
 		// Clients retry a listing on this code, and not on NOT_COORDINATOR.
 		return &kmsg.ListTransactionsResponse{ErrorCode: kerr.CoordinatorLoadInProgress.Code}

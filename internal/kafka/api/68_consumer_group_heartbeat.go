@@ -25,7 +25,7 @@ func (s *Server) weighStanding(_ *call, req *kmsg.ConsumerGroupHeartbeatRequest)
 func (s *Server) consumerGroupHeartbeat(c *call, req *kmsg.ConsumerGroupHeartbeatRequest) {
 	reconnected := c.conn.client.NoteMember()
 	if c.noteMember(); req.MemberEpoch < 0 {
-		raise(&c.conn.visits.quit)
+		raise(&s.config.Visits.quit)
 	}
 	if req.MemberEpoch > group.JoinEpoch && c.redirectsMember(req.Group) {
 		c.reply(standingResponse(group.Standing{}, kerr.NotCoordinator))
@@ -71,7 +71,7 @@ func (s *Server) consumerGroupHeartbeat(c *call, req *kmsg.ConsumerGroupHeartbea
 }
 
 func mayDescribeAll(caller *auth.Session, topics []string) bool {
-	return !slices.ContainsFunc(topics, func(name string) bool { return !caller.Authorize(auth.Describe, auth.Topic(name)) })
+	return !slices.ContainsFunc(topics, func(name string) bool { return !caller.Allows(auth.Describe, auth.Topic(name)) })
 }
 
 func standingResponse(standing group.Standing, err error) *kmsg.ConsumerGroupHeartbeatResponse {

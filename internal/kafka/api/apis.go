@@ -9,7 +9,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/twmb/franz-go/pkg/kmsg"
 
-	"driftlog/internal/audit"
 	"driftlog/internal/auth"
 	"driftlog/internal/kafka/transport"
 	"driftlog/internal/kafka/wire"
@@ -23,7 +22,7 @@ func servedAPIs() []api {
 		{kmsg.Produce, 0, 13, appends, handler{cost: produceCost, start: (*Server).startProduce}},
 		{kmsg.Fetch, 4, 18, reads, handler{cost: fetchCost, start: (*Server).startFetch}},
 		{kmsg.ListOffsets, 1, 11, reads, asHeartbeat(weighed(withTimeout(seekTimeout, (*Server).listOffsets), (*Server).weighSeeks))},
-		{kmsg.OffsetForLeaderEpoch, 0, 4, reads, checksPositions(concurrent((*Server).offsetForLeaderEpoch))},
+		{kmsg.OffsetForLeaderEpoch, 0, 4, reads, concurrent((*Server).offsetForLeaderEpoch)},
 
 		{kmsg.InitProducerID, 0, 5, changesOrRefuses, concurrent((*Server).initProducerID)},
 		{kmsg.AddPartitionsToTxn, 0, 3, changesOrRefuses, inOrder((*Server).addPartitionsToTxn)},
@@ -41,7 +40,7 @@ func servedAPIs() []api {
 		{kmsg.DescribeLogDirs, 0, 4, reads, weighed(concurrent((*Server).describeLogDirs), (*Server).weighLogDirs)},
 
 		{kmsg.CreateTopics, 0, 7, changes, weighed(admin((*Server).createTopics), (*Server).weighCreations)},
-		{kmsg.DeleteTopics, 0, 6, changes, weighed(admin((*Server).deleteTopics), (*Server).weighTrash)},
+		{kmsg.DeleteTopics, 0, 6, changes, admin((*Server).deleteTopics)},
 		{kmsg.DeleteRecords, 0, 2, changesOrRefuses, admin((*Server).deleteRecords)},
 		{kmsg.CreatePartitions, 0, 3, changes, admin((*Server).createPartitions)},
 		{kmsg.DescribeConfigs, 0, 4, reads, counted(weighed(concurrent((*Server).describeConfigs), (*Server).weighDescribedConfigs), (*wire.ItemCounter).DescribeConfigs)},
@@ -56,8 +55,7 @@ func servedAPIs() []api {
 		{kmsg.SASLAuthenticate, 0, 2, reads, loggingIn((*Server).saslAuthenticate)},
 		{kmsg.DescribeUserSCRAMCredentials, 0, 0, reads, weighed(aboutUsers(auth.Describe), (*Server).weighPolicy)},
 		{kmsg.AlterUserSCRAMCredentials, 0, 0, changes, aboutUsers(auth.Alter)},
-		{kmsg.DescribeClientQuotas, 0, 1, reads, weighed(aboutUsers(auth.DescribeConfigs), (*Server).weighQuotas)},
-		{kmsg.AlterClientQuotas, 0, 1, changes, aboutUsers(auth.AlterConfigs)},
+		{kmsg.DescribeClientQuotas, 0, 1, reads, concurrent((*Server).describeClientQuotas)},
 		{kmsg.DescribeACLs, 1, 3, reads, weighed(aboutACLs(auth.Describe), (*Server).weighPolicy)},
 		{kmsg.CreateACLs, 1, 3, changes, aboutACLs(auth.Alter)},
 		{kmsg.DeleteACLs, 1, 3, changes, weighed(aboutACLs(auth.Alter), (*Server).weighPolicy)},
@@ -196,9 +194,6 @@ type callKey struct{}
 
 // within returns the context for the call's handler.
 func (c *call) within(ctx context.Context) context.Context {
-	if c.permit != nil {
-		ctx = audit.By(ctx, c.actor())
-	}
 	return pause.With(context.WithValue(ctx, callKey{}, c), c.permit)
 }
 

@@ -89,7 +89,6 @@ func (c *call) Start() error {
 func (c *call) count() {
 	c.noteRequest()
 	c.api.requests.Inc()
-	c.chargeRequest()
 }
 
 // request is the call, for the packages that decide what its client is told.
@@ -156,7 +155,6 @@ func (c *call) reply(resp kmsg.Response) {
 
 func (c *call) encodeAndAnswer(resp kmsg.Response) {
 	resp.SetVersion(c.version)
-	c.throttle(resp)
 	if metadata, encodesItself := resp.(metadataReply); encodesItself {
 		metadata.encodeReply(c)
 	} else if encoded := resp.AppendTo(c.beginReply().Buf); encoded != nil {
@@ -167,7 +165,6 @@ func (c *call) encodeAndAnswer(resp kmsg.Response) {
 	if c.origin != nil { // now, since the client may be slow to take the reply
 		c.origin.Close()
 	}
-	c.chargeReply()
 	c.ChargeForReply()
 	c.Answer()
 }

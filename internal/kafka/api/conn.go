@@ -14,6 +14,7 @@ import (
 	"driftlog/internal/kafka/steer"
 	"driftlog/internal/kafka/transport"
 	"driftlog/internal/kafka/wire"
+	"driftlog/internal/timing"
 )
 
 // A conn is what the APIs know of one client's connection. It is a [transport.Protocol].
@@ -37,33 +38,18 @@ type conn struct {
 
 	// session belongs to the fetch whose turn has come.
 	session *fetchSession
-	// visit is its part in visits.
-	visits *Visits
-	visit  atomic.Int32
-	// worked says that it has had a request that is no part of a greeting or a login, and dismissed that it is to connect again.
-	worked, dismissed atomic.Bool
-	// served says that an append or a read of its has gone well. Only then is it ended in place of a refusal, so a trouble that all nodes
-	// share costs a client one connection. librdkafka waits twice as long after each.
-	served atomic.Bool
-	// atDoor says that it is among the server's doorClients, whose lock guards this.
-	atDoor bool
-
-	disowned disowned
+	// visit is its part in the server's [Visits].
+	visit atomic.Int32
 
 	groupState
 	transactionState
-	quotaState
 }
 
 func (s *Server) open(accepted *transport.Conn) transport.Protocol {
 	c := &conn{Conn: accepted, id: rand.Uint64(), server: s, accepted: s.now()}
 	c.transactingSince = accepted.NotBefore()
 	c.client = s.clients.Open(c, accepted.NotBefore(), c.accepted)
-	if c.pause = s.drain.Open(c.client); c.door() != nil {
-		c.enterByDoor(c.door())
-	} else {
-		c.route, c.visits = s.steering.Open(c.client), s.config.Visits
-	}
+	c.route, c.pause = s.steering.Open(c.client), s.drain.Open(c.client)
 	c.ctx = context.WithValue(s.ctx, connKey{}, c)
 	if s.config.Guard == nil {
 		c.caller.Store(auth.Unrestricted)
@@ -77,7 +63,7 @@ const minFrameBytes = 10
 // Plan goes by the API's key and version, with which a request opens.
 func (c *conn) Plan(frameBytes int, opening []byte) (plan transport.Plan, err error) {
 	if c.login.bare {
-		return c.login.planBare(frameBytes)
+		return planBareLogin(frameBytes)
 	}
 	if frameBytes < minFrameBytes {
 		return plan, fmt.Errorf("a frame of %d bytes is too short for a request", frameBytes)
@@ -101,16 +87,15 @@ func (c *conn) Plan(frameBytes int, opening []byte) (plan transport.Plan, err er
 	plan.InTurn = plan.RunsInTurn && c.server.transport.Heavy(plan.Cost) // what is before it may be a JoinGroup, which waits for minutes
 	if c.caller.Load() == nil {
 		err = c.screenStranger(api.key, frameBytes)
-	} else {
-		err = c.screenLapsed(api.key)
 	}
 	c.settleCaller(api.key)
 	c.noteAwake(api.key)
-	if !opensConnection(api.key) {
-		c.countForUser()
-		plan.Delay, plan.OnlyForReply = c.quotaDelay(api.key, frameBytes), api.key == kmsg.Fetch
-	}
 	return plan, err
+}
+
+// storeContext bounds a wait for the store.
+func (c *conn) storeContext() (context.Context, context.CancelFunc) {
+	return context.WithTimeout(c.ctx, timing.Request)
 }
 
 // Principal is for [compat.Socket].
@@ -127,21 +112,15 @@ func (c *conn) CheckDeadlines(now instant) {
 		c.Drop("credential revoked or expired")
 	default:
 		if reason := c.route.ResetReason(); reason != "" {
-			c.shed(reason)
-		} else if c.route.Strays() {
-			c.move()
+			c.Reset(reason)
 		}
 	}
 }
 
 func (c *conn) Closed() {
 	c.client.Closed()
-	c.server.usage.leave(c)
-	if a := c.door(); a != nil {
-		c.leaveByDoor(a)
-	}
 	hungUpOn := c.server.transactors.leave(c)
-	if v := c.visits; c.visit.Swap(gone) == visiting {
+	if v := c.server.config.Visits; c.visit.Swap(gone) == visiting {
 		if v.visitors.Add(-1) == 0 && hungUpOn {
 			raise(&v.dismissed)
 		}

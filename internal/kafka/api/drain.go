@@ -24,8 +24,13 @@ func (s *Server) PauseProducers(ctx context.Context) (dismiss func()) {
 	}
 }
 
-func (s *Server) connsWhere(chosen func(*steer.PauseState) bool) []*conn {
-	return slices.DeleteFunc(s.conns(), func(c *conn) bool { return !chosen(c.pause) })
+func (s *Server) connsWhere(chosen func(*steer.PauseState) bool) (conns []*conn) {
+	for _, protocol := range s.transport.Protocols() {
+		if c := protocol.(*conn); chosen(c.pause) {
+			conns = append(conns, c)
+		}
+	}
+	return conns
 }
 
 // closeWhenIdle closes each connection once its client has had time to read its last replies, unless one of those has paused it.

@@ -292,7 +292,7 @@ func (b *fakeBackend) DeleteTopic(_ context.Context, id format.TopicID) error {
 func (b *fakeBackend) ClusterID() string { return "fake" }
 func (b *fakeBackend) Self() wire.Broker { return b.self }
 
-func (b *fakeBackend) Coordinator(context.Context, string, bool) (wire.Broker, bool) {
+func (b *fakeBackend) Coordinator(context.Context, string) (wire.Broker, bool) {
 	return *cmp.Or(b.coordinator.Load(), &b.self), true
 }
 
@@ -454,7 +454,7 @@ func (b *fakeBackend) end(p format.Partition) int64 {
 	return 0
 }
 
-func (b *fakeBackend) Read(_ context.Context, reads []lane.Read, maxBytes int) lane.Watch {
+func (b *fakeBackend) Read(_ context.Context, reads []lane.Read, maxBytes int) <-chan struct{} {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	total := 0
@@ -481,7 +481,7 @@ func (b *fakeBackend) Read(_ context.Context, reads []lane.Read, maxBytes int) l
 			}
 		}
 	}
-	return lane.Watch{Changed: b.changed}
+	return b.changed
 }
 
 // DeleteRecords deletes nothing. Its answer shows what was asked.

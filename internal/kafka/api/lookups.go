@@ -25,9 +25,6 @@ func (l *lookups) ask(topic string, index int32, question lane.Lookup, answer fu
 		answer(noAnswer, code)
 		return
 	}
-	if connOf(l.finder.ctx).door() != nil { // its client has been told of no leader epoch, whatever it says
-		question.LeaderEpoch = lane.AnyLeaderEpoch
-	}
 	l.asked, l.answers = append(l.asked, question), append(l.answers, answer)
 }
 

@@ -14,17 +14,14 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"driftlog/internal/admission"
-	"driftlog/internal/audit"
 	"driftlog/internal/auth"
 	"driftlog/internal/catalog"
 	"driftlog/internal/coordinator/group"
 	"driftlog/internal/coordinator/shard"
 	"driftlog/internal/coordinator/transaction"
-	"driftlog/internal/door/doorway"
 	"driftlog/internal/format"
 	"driftlog/internal/kafka/compat"
 	"driftlog/internal/kafka/steer"
-	"driftlog/internal/kafka/traffic"
 	"driftlog/internal/kafka/transport"
 	"driftlog/internal/pause"
 	"driftlog/internal/timing"
@@ -47,7 +44,6 @@ type Backend struct {
 	// The catalog.
 	Topics Topics
 	Admin  Admin
-	Trash  Trash // may be nil
 	Access Access
 
 	// The nodes.
@@ -58,9 +54,8 @@ type Backend struct {
 
 // Config tunes a Server. Its zero value works.
 type Config struct {
-	// These nine are as in [transport.Config]. Fetch sessions count as memory.
+	// These eight are as in [transport.Config]. Fetch sessions count as memory.
 	Window          admission.Window
-	AwaitSpare      func()
 	Outpaced        func() bool
 	Pressed         func() bool
 	MemoryBytes     int64
@@ -73,12 +68,8 @@ type Config struct {
 	Transactions *transaction.Coordinator
 	// Guard authenticates clients. Without one, anyone may do anything.
 	Guard *auth.Guard
-	// Audit records changes and refusals. Only tests leave it nil.
-	Audit *audit.Log
 	// Pauses are the process's. It may be nil.
 	Pauses *pause.Watch
-	// Recovered says that "driftlog recover" made the cluster.
-	Recovered bool
 	// WriteVersion is the cluster's, for ApiVersions to tell. It may be nil.
 	WriteVersion func() format.Version
 	// Status describes the cluster, and the partitions of some topics, for "driftlog status". It may be nil.
@@ -91,8 +82,8 @@ type Config struct {
 	// BootstrapHost and BootstrapPort, if set, lead to any node and outlive them all.
 	BootstrapHost string
 	BootstrapPort int32
-	// Doors is needed only by [Server.ServeDoors].
-	Doors steer.DoorCluster
+	// Hurry is told that a member of one of this node's groups will be waiting on its commits until then. It may be nil.
+	Hurry func(until time.Time)
 	// Wide is where the server notes who should have a wide map.
 	Wide *steer.WideClients
 	// compat.OldestGreeters is where it notes the clients that the next process must know too.
@@ -116,15 +107,11 @@ type Server struct {
 	firstUses      firstUses
 	askers         askers
 	largeCharges   *semaphore.Weighted
-	// clients are told apart, and steering or door sends them to their brokers. nodes and drain are what that goes by.
+	// clients are told apart, and steering sends them to their brokers. nodes and drain are what that goes by.
 	clients  *compat.Registry
-	steering *steer.Direct
-	door     *steer.Door
+	steering steer.Policy
 	nodes    *steer.Tracker
 	drain    steer.Drain
-
-	doorClients doorClients
-	usage       consumption
 
 	ctx        context.Context // ends with Shutdown
 	background sync.WaitGroup
@@ -145,12 +132,10 @@ func NewServer(backend Backend, config Config) *Server {
 		metrics: newMetrics(config.Metrics),
 	}
 	s.transactors.byID = map[int64]map[*conn]bool{}
-	s.usage.connections = map[string]int{}
-	s.usage.topics, s.usage.users = traffic.New(config.Metrics)
 	s.apis = newAPITable(servedAPIs(), s.metrics)
 	s.apiKeys = s.apis.keys()
 	s.transport = transport.NewServer(transport.Config{
-		Open: s.open, PromiseTimeout: timing.Request, Window: config.Window, AwaitSpare: config.AwaitSpare, Outpaced: config.Outpaced, WokeAt: config.Pauses.WokeAt,
+		Open: s.open, PromiseTimeout: timing.Request, Window: config.Window, Outpaced: config.Outpaced, WokeAt: config.Pauses.WokeAt,
 		MemoryBytes: int(config.MemoryBytes), ConnectionBytes: int(config.ConnectionBytes), Pressed: config.Pressed,
 		MaxConnections: config.MaxConnections, IdleTimeout: config.IdleTimeout, Linger: config.linger,
 		Logger: config.Logger, Metrics: config.Metrics,
@@ -163,8 +148,6 @@ func NewServer(backend Backend, config Config) *Server {
 		HealthyBootstrap: config.HealthyBootstrap, BootstrapHost: config.BootstrapHost, BootstrapPort: config.BootstrapPort,
 		WokeAt: config.Pauses.WokeAt, Crowded: func() bool { return s.Crowding() > 0 }, Jitter: rand.N[time.Duration],
 	}
-	s.door = &steer.Door{Cluster: config.Doors, Clients: s.clients, Wide: config.Wide, Jitter: rand.N[time.Duration]}
-	s.doorClients.conns = map[doorway.Client]*conn{}
 	s.background.Go(s.trackNodes)
 	return s
 }
@@ -192,13 +175,6 @@ func (s *Server) Shutdown(ctx context.Context) error {
 	defer s.background.Wait()
 	defer s.firstUses.wait()
 	return s.transport.Shutdown(ctx)
-}
-
-func (s *Server) conns() (all []*conn) {
-	for _, protocol := range s.transport.Protocols() {
-		all = append(all, protocol.(*conn))
-	}
-	return all
 }
 
 // HangUp resets every client's connection. New ones are still taken.
@@ -234,15 +210,6 @@ func (s *Server) now() instant { return s.transport.Now() }
 
 // Crowding is [transport.Server.Crowding].
 func (s *Server) Crowding() int { return s.transport.Crowding() }
-
-// Usage is [transport.Server.Usage].
-func (s *Server) Usage() transport.Usage { return s.transport.Usage() }
-
-// QueueTime is [transport.Server.QueueTime].
-func (s *Server) QueueTime() time.Duration { return s.transport.QueueTime() }
-
-// Backlog is how long the appends that wait to be read will take to get in.
-func (s *Server) Backlog() time.Duration { return s.transport.Backlog() }
 
 // Pressed is [transport.Server.Pressed].
 func (s *Server) Pressed() bool { return s.transport.Pressed() }

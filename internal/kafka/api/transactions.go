@@ -58,7 +58,7 @@ func (c *conn) renew(err error) error {
 // ifAllowedID asks the coordinator about a transactional id only if the client may do this to it.
 func ifAllowedID[Request, Answer any](caller *auth.Session, op auth.Operation, id string,
 	ask func(Request) shard.Pending[Answer], req Request) shard.Pending[Answer] {
-	if !caller.Authorize(op, auth.TransactionalID(id)) {
+	if !caller.Allows(op, auth.TransactionalID(id)) {
 		return shard.Refused[Answer](kerr.TransactionalIDAuthorizationFailed)
 	}
 	return ask(req)

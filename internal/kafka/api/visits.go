@@ -52,15 +52,10 @@ const (
 )
 
 func (c *call) noteRequest() {
-	if key := c.api.key; !c.conn.worked.Load() && key != kmsg.ApiVersions && key != kmsg.SASLHandshake && key != kmsg.SASLAuthenticate {
-		if c.conn.worked.Store(true); c.conn.door() != nil {
-			c.conn.noteAtDoor(c.conn.door())
-		}
-	}
 	if key := c.api.key; key == kmsg.JoinGroup || key == kmsg.SyncGroup || key == kmsg.Heartbeat {
 		c.conn.client.NoteClassicMember()
 	}
-	switch v := c.conn.visits; c.api.key {
+	switch v := c.conn.server.config.Visits; c.api.key {
 	case kmsg.Produce, kmsg.Fetch:
 		raise(&v.served)
 		c.noteServed()
@@ -75,14 +70,14 @@ func (c *call) noteRequest() {
 }
 
 func (c *call) noteMember() {
-	v := c.conn.visits
+	v := c.conn.server.config.Visits
 	raise(&v.served)
 	raise(&v.grouped)
 	c.noteServed()
 }
 
 func (c *call) noteServed() {
-	if v := c.conn.visits; c.conn.visit.Load() == notServed && c.conn.visit.CompareAndSwap(notServed, visiting) {
+	if v := c.conn.server.config.Visits; c.conn.visit.Load() == notServed && c.conn.visit.CompareAndSwap(notServed, visiting) {
 		v.visitors.Add(1)
 		key := c.request().Client().Key
 		v.known[key%rememberedClients].Store(key)
@@ -95,7 +90,7 @@ func (c *call) noteNamed(brokers []wire.Broker) {
 	for _, broker := range brokers {
 		bits |= 1 << (broker.ID % 64)
 	}
-	v, key := c.conn.visits, c.request().Client().Key
+	v, key := c.conn.server.config.Visits, c.request().Client().Key
 	if v.named.Or(bits); v.known[key%rememberedClients].Load() == key {
 		v.sent.Or(bits)
 	}

@@ -63,8 +63,6 @@ type Conn struct {
 	registry *Registry
 	socket   Socket
 	accepted instant
-	// door is nil unless the client came through one.
-	door *doorClient
 
 	// workarounds is the [Set] that its ApiVersions matched.
 	workarounds atomic.Uint64
@@ -85,21 +83,6 @@ func (r *Registry) Open(socket Socket, notBefore time.Time, now instant) *Conn {
 	c := &Conn{registry: r, socket: socket, accepted: now}
 	c.origin.since = notBefore
 	return c
-}
-
-type doorClient struct {
-	host   string
-	broker int
-}
-
-// CameThroughDoor follows Open. The door need not be trusted: host only tells its clients apart, and from all direct ones.
-func (c *Conn) CameThroughDoor(host string, broker int) {
-	c.door = &doorClient{"door " + host, broker}
-}
-
-// BearsReconnection reports whether the client is known to lose nothing but a moment if its connection ends between two requests.
-func (c *Conn) BearsReconnection() bool {
-	return c.Gets(NudgeProducer) && !c.LacksIdempotence() && !c.IsMember()
 }
 
 // Closed is called once. Requests may still be running.
@@ -143,12 +126,7 @@ type Request struct {
 }
 
 // Client is who sent the request, as any node would tell.
-func (r Request) Client() Client {
-	if r.door != nil {
-		return ClientOf(r.door.host, r.ClientID)
-	}
-	return ClientOf(r.socket.Host(), r.ClientID)
-}
+func (r Request) Client() Client { return ClientOf(r.socket.Host(), r.ClientID) }
 
 // Recognize is for an ApiVersions request of a version that is served.
 func (r Request) Recognize(req *kmsg.ApiVersionsRequest) {
@@ -196,17 +174,6 @@ const zoneMark = "zone="
 
 var clientHash = crc64.MakeTable(crc64.ECMA)
 
-// hashClient is [crc64.Update]. That has a frame of 16 KiB, which would give each waiting fetch a stack of 32.
-func hashClient(sum uint64, texts ...string) uint64 {
-	sum = ^sum
-	for _, text := range texts {
-		for i := range len(text) {
-			sum = clientHash[byte(sum)^text[i]] ^ sum>>8
-		}
-	}
-	return ^sum
-}
-
 // ClientOf leaves out the address of a client that asks for the fence. Nodes may see it at different ones, and
 // an owner that took it for two producers would store its late batches.
 func ClientOf(host, clientID string) (client Client) {
@@ -217,6 +184,6 @@ func ClientOf(host, clientID string) (client Client) {
 			host = ""
 		}
 	}
-	client.Key = hashClient(0, host, " ", clientID)
+	client.Key = crc64.Checksum([]byte(host+" "+clientID), clientHash)
 	return client
 }

@@ -33,7 +33,7 @@ func (c *Conn) NoteCommittedEpoch() { c.ownEpochs.Store(true) }
 
 // NoteClassicMember is for the requests that only a classic member's coordinator gets.
 func (c *Conn) NoteClassicMember() {
-	if c.door == nil && c.Gets(NudgeOnDeparture) && c.fragility.CompareAndSwap(memberUncounted, memberCounted) {
+	if c.Gets(NudgeOnDeparture) && c.fragility.CompareAndSwap(memberUncounted, memberCounted) {
 		c.registry.fragileMembers.Add(1)
 	}
 }

@@ -186,7 +186,7 @@ func (p *Produce) Annotate(try *Attempt, b batch.Batch, wallClock func() time.Ti
 		return
 	}
 	a.Sender = p.sender(b, wallClock)
-	if a.Lingers = p.Reverses(); try.piped {
+	if a.Reversible = p.Reverses(); try.piped {
 		a.Refusals = &p.pipeline.refusals
 	}
 }

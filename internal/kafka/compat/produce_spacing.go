@@ -14,8 +14,6 @@ const (
 	gapPercent, latestPercent = 120, 130
 	// roundTripMemory is about how many acks the mean round trip is taken over.
 	roundTripMemory = 16
-	// firstRoundTrip is the most that a first ack is believed. A client that comes back after a failure has waited for an owner.
-	firstRoundTrip = 200 * time.Millisecond
 	// fullRunLength is how many requests in a row, each with a batch near the largest yet, show
 	// that a client's batches are full.
 	fullRunLength = 3
@@ -58,7 +56,7 @@ func (s *spacing) sendTime(a committedAck) instant {
 
 func (s *spacing) learn(a committedAck) {
 	if took := a.committed - a.arrived; s.roundTrip == 0 {
-		s.roundTrip = min(took, firstRoundTrip)
+		s.roundTrip = took
 	} else {
 		s.roundTrip += (min(took, 2*s.roundTrip) - s.roundTrip) / roundTripMemory
 	}

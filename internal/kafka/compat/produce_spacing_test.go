@@ -26,20 +26,6 @@ func TestAcksToAFullWindowAreSpacedButNeverHeldLong(t *testing.T) {
 	}
 }
 
-func TestAWaitForAnOwnerIsNotTakenForANewConnectionsRoundTrip(t *testing.T) {
-	const outage, roundTrip = 4 * time.Second, 100 * time.Millisecond
-	var s spacing
-	arrived, committed := instant(0), outage
-	for range 4 {
-		for range maxWindow {
-			if held := s.sendTime(committedAck{arrived: arrived, committed: committed, inFlight: maxWindow, batches: 3}) - committed; held > 3*roundTrip {
-				t.Fatalf("an ack that took %v is held for %v more", committed-arrived, held)
-			}
-		}
-		arrived, committed = s.lastAck, s.lastAck+roundTrip
-	}
-}
-
 func TestAcksAreNotHeldWhereThatWouldCostThroughput(t *testing.T) {
 	for client, a := range map[string]committedAck{
 		"with room in its window": {inFlight: 2, batches: 3, largestBatch: 1000},

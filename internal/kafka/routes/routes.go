@@ -14,7 +14,6 @@ import (
 	"driftlog/internal/kafka/compat"
 	"driftlog/internal/kafka/steer"
 	"driftlog/internal/kafka/wire"
-	"driftlog/internal/serve/audittopic"
 	"driftlog/internal/serve/forward"
 	"driftlog/internal/serve/metadata"
 	"driftlog/internal/serve/reading"
@@ -36,8 +35,6 @@ type Table struct {
 	Lingering *forward.Lingering
 	// Activity is told of each client that asks for its map.
 	Activity *fitness.Activity
-	// Doors are those that watch this node.
-	Doors func() []format.DoorStatus
 
 	nodes atomic.Pointer[knownNodes]
 }
@@ -113,9 +110,6 @@ func crew(view *routing.View, lane format.LaneID) steer.Crew {
 }
 
 func (t *Table) Leader(p format.Partition) (wire.Broker, int32, bool) {
-	if p == format.AuditPartition { // which any node serves
-		return t.Self(), audittopic.LeaderEpoch, true
-	}
 	owner, leaderEpoch := t.Cluster.View().Leader(p)
 	if owner == nil {
 		return wire.Broker{}, leaderEpoch, false
@@ -124,9 +118,6 @@ func (t *Table) Leader(p format.Partition) (wire.Broker, int32, bool) {
 }
 
 func (t *Table) Server(topic *catalog.Topic, index int32) (wire.Broker, int32, bool) {
-	if topic.ID == format.AuditTopicID {
-		return t.Leader(format.AuditPartition)
-	}
 	server, leaderEpoch := t.Cluster.View().Server(format.Partition{Topic: topic.ID, Index: index}, topic.Lanes[index])
 	if server == nil {
 		return wire.Broker{}, leaderEpoch, false
@@ -148,7 +139,7 @@ func (t *Table) LaneOf(p format.Partition) (format.LaneID, bool) {
 }
 
 func (t *Table) CrewOf(p format.Partition) (format.LaneID, bool) {
-	place, known := t.Cluster.View().Places.Of(p)
+	place, known := t.Cluster.View().Places[p]
 	return place.Lane, known
 }
 

@@ -29,7 +29,7 @@ type Cluster interface {
 	Deputies(lane format.LaneID) []wire.Broker
 	// Forwards reports whether this node takes appends for lanes that it does not own.
 	Forwards() bool
-	// Lingers is Forwards for a producer's first append that [lane.Append.Lingers], at a node that is being stopped.
+	// Lingers is Forwards for a producer's first appends that are [lane.Append.Reversible], at a node that is being stopped.
 	Lingers() bool
 	// Home is the owner of a group's lane, or has the id -1. direct says that it is another node, and is the one that FindCoordinator names.
 	Home(group string) (owner wire.Broker, direct bool)

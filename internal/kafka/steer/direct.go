@@ -7,7 +7,7 @@ import (
 	"driftlog/internal/kafka/compat"
 )
 
-// Direct steers the clients that connect to the nodes themselves.
+// Direct is the [Policy] for clients that connect to the nodes themselves.
 type Direct struct {
 	Cluster Cluster
 	Tracker *Tracker
@@ -38,6 +38,8 @@ type directConn struct {
 	home *int32
 	// introducedAt is for [directConn.knowsNoOtherNode].
 	introducedAt instant
+	// appended says that it has had a Produce request.
+	appended bool
 	// sentOff says that a stopping node takes no more of its batches without idempotence: see [directConn.sendOff].
 	sentOff bool
 
@@ -54,13 +56,10 @@ type directConn struct {
 	askedAt, failingSince atomic.Int64
 }
 
-// Open is for a connection that has just been accepted.
+// Open implements [Policy].
 func (d *Direct) Open(client *compat.Conn) Router {
 	state := newRouteState(d.snapshot())
-	return &directConn{
-		Direct: d, client: client, writing: state, reading: state, asking: state,
-		widening: widening{cluster: d.Cluster, wanted: d.Wide, clients: d.Clients, client: client},
-	}
+	return &directConn{Direct: d, client: client, writing: state, reading: state, asking: state}
 }
 
 func (d *Direct) snapshot() *nodeSnapshot { return d.Tracker.current.Load() }
@@ -77,9 +76,6 @@ func (c *directConn) asksSeldom() bool { return c.client.Gets(compat.AwaitNews) 
 func (c *directConn) rebootstraps() bool {
 	return c.HealthyBootstrap && c.client.Gets(compat.Rebootstrap)
 }
-
-// Strays leaves a direct client to its nudges.
-func (c *directConn) Strays() bool { return false }
 
 func (c *directConn) ResetReason() string {
 	switch r, fetchedAt := c.snapshot(), c.client.FetchedAt(); {

@@ -68,7 +68,7 @@ func (c *directConn) mayHaveFrozenNode(now instant) bool {
 // CoordinatorError takes the outcome of a heartbeat or a commit. If that would have Java look for its coordinator at a bad time,
 // Java is told to try again here. Any node serves any group, and nothing ends its wait for a frozen one.
 func (c *directConn) CoordinatorError(err error, now instant) error {
-	if !coordinatorMoved(err) {
+	if code := compat.GroupCode(err); code != kerr.NotCoordinator.Code && code != kerr.CoordinatorNotAvailable.Code {
 		c.failingSince.Store(0)
 		return err
 	}
@@ -77,9 +77,4 @@ func (c *directConn) CoordinatorError(err error, now instant) error {
 		return kerr.CoordinatorLoadInProgress
 	}
 	return err
-}
-
-func coordinatorMoved(err error) bool {
-	code := compat.GroupCode(err)
-	return code == kerr.NotCoordinator.Code || code == kerr.CoordinatorNotAvailable.Code
 }

@@ -44,20 +44,6 @@ func (c *directConn) onlyWrites() bool {
 	return c.client.Gets(compat.OwnersForWriters) && c.client.HasProduced()
 }
 
-func (c *directConn) Brokers() (all []wire.Broker, self wire.Broker) {
-	if all, self = c.Cluster.Brokers(), c.Cluster.Self(); !hasID(all, self.ID) {
-		all = append(slices.Clip(all), self)
-	}
-	return all, self
-}
-
-func (c *directConn) ListsShard(_ format.Shard, named bool) bool { return named }
-
-func (c *directConn) ListsPartition(p format.Partition) bool {
-	owner, _, ok := c.Cluster.Leader(p)
-	return ok && owner.ID == c.self()
-}
-
 func (c *directConn) Leaders(r compat.Request) Leaders {
 	return &clientView{picks: c.mapFor(r).picks, brokers: c.Cluster.Brokers()}
 }
@@ -108,7 +94,7 @@ func (c *directConn) Metadata(q MetadataQuery, describe func(Leaders) []wire.Bro
 }
 
 func (c *directConn) viewFor(q MetadataQuery, own clientMap, living []wire.Broker) *clientView {
-	view := &clientView{picks: own.picks, away: c.deflection(q), brokers: living, wide: c.widening.mapFor(q.Body, own.client)}
+	view := &clientView{picks: own.picks, away: c.deflection(q), brokers: living, wide: c.wideMapFor(q.Body, own.client)}
 	// Told of no leader, aiokafka drops a batch that has waited too long, and never fills the gap in its sequences. A refusal it retries for ever.
 	if q.MayBeAiokafka() {
 		view.standIns = []wire.Broker{c.Cluster.Self()}

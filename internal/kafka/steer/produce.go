@@ -29,7 +29,10 @@ func (c *directConn) RouteBatch(p *ProduceRoute, try *compat.Attempt, b batch.Ba
 }
 
 func (c *directConn) RouteAppends(p *ProduceRoute, appends []lane.Append) error {
-	c.widening.noteAppend(p.Request)
+	if !c.appended && c.widens() {
+		c.noteWidth(p.Client())
+	}
+	c.appended = true
 	err := c.keepWhole(p, appends)
 	if p.noteForDrain(len(appends)); err == nil {
 		err = c.sendOff(p, appends)
@@ -52,10 +55,6 @@ func (c *directConn) RedirectAppends(p *ProduceRoute, ownerless map[format.Parti
 		p.brokers.alias(routes, c.snapshot(), []absence{{Broker: c.Cluster.Self()}}) // if it is leaving, franz-go's other partitions go too
 	}
 	p.Endpoints = c.hintedWidely(p)
-}
-
-func (c *directConn) Widen(r compat.Request, use compat.WindowUse, now instant) (wide, asked bool) {
-	return c.widening.Widen(r, use, now)
 }
 
 func (d *Direct) ownsAll(appends []lane.Append) bool {
@@ -105,7 +104,7 @@ func (c *directConn) nudge(p *ProduceRoute, try *compat.Attempt, b batch.Batch) 
 		}
 		return false
 	case found == noFault:
-		return w.midstream && (c.knowsNoOtherNode(now) || c.widening.owed(p.Request, now))
+		return w.midstream && (c.knowsNoOtherNode(now) || c.owesWideMap(p.Request, now))
 	case found == leadsElsewhere && w.takesAliases() && c.asksSeldom() && c.writing.rest <= StrayRest:
 		// After a hint that is out of date, franz-go asks for Metadata if it may, and sends the batch again without waiting for that.
 		try.Leader = p.brokers.hint(c.mapFor(p.Request), name)

@@ -1,8 +1,6 @@
 package steer
 
 import (
-	"errors"
-	"sync/atomic"
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kmsg"
@@ -14,6 +12,12 @@ import (
 	"driftlog/internal/log/lane"
 )
 
+// A Policy steers the clients of one listener.
+type Policy interface {
+	// Open is for a connection that has just been accepted.
+	Open(client *compat.Conn) Router
+}
+
 // A Router steers the client on one connection. None of its methods waits: the server carries out what they decide.
 type Router interface {
 	// Delay says what a Metadata or FindCoordinator request is to wait for.
@@ -22,11 +26,6 @@ type Router interface {
 	Metadata(q MetadataQuery, describe func(Leaders) []wire.Broker) BrokerList
 	// Leaders is for the other APIs that describe partitions.
 	Leaders(r compat.Request) Leaders
-	// Brokers is for the other APIs that describe those. self is the one that the client takes this node for.
-	Brokers() (all []wire.Broker, self wire.Broker)
-	// ListsShard and ListsPartition give this broker's share of what clients add up from all. named says that direct clients are sent to this node for the shard.
-	ListsShard(shard format.Shard, named bool) bool
-	ListsPartition(p format.Partition) bool
 
 	// RouteBatch returns nil if a valid batch is to be stored through this node. unfit is why the node cannot do that, or nil. It may set the attempt's Leader.
 	RouteBatch(p *ProduceRoute, try *compat.Attempt, b batch.Batch, unfit error) error
@@ -46,17 +45,12 @@ type Router interface {
 	Coordinator(named wire.Broker, key string, isGroup bool, now instant) (_ wire.Broker, ok bool)
 	// RedirectsMember reports whether to refuse a heartbeat that could be served, so that its member looks for its coordinator.
 	RedirectsMember(group string, now instant) bool
-	// CoordinatorError takes the outcome of a request to a coordinator, and returns the one to give, or [ErrReset].
+	// CoordinatorError takes the outcome of a request to a coordinator, and returns the one to give.
 	CoordinatorError(err error, now instant) error
 
 	// ResetReason is asked every so often. Unless it is empty, the connection is reset.
 	ResetReason() string
-	// Strays is too. It reports whether to end the connection at a quiet moment, so that the client asks for Metadata.
-	Strays() bool
 }
-
-// ErrReset stands for no answer: the connection is reset.
-var ErrReset = errors.New("the client is to connect again")
 
 // A Wait comes before a reply that says where to go.
 type Wait struct {
@@ -64,8 +58,6 @@ type Wait struct {
 	Time time.Duration
 	// Owners says to wait out a hand-over. In Metadata it also says to name no node that only serves readers.
 	Owners bool
-	// None says not even to wait until readers have somewhere to go.
-	None bool
 }
 
 // A MetadataQuery is a Metadata request.
@@ -102,7 +94,7 @@ type Leaders interface {
 // A PartitionRoute is one partition before any client's map is applied.
 type PartitionRoute struct {
 	Lane format.LaneID
-	// Placed says that the lane is known, and is otherwise where the partition began. Served says that Replicas begins with a node that serves it.
+	// Placed says that the lane is known, and Served that Replicas begins with a node that serves it.
 	Placed, Served bool
 	LeaderEpoch    int32
 	Replicas       []int32
@@ -112,14 +104,8 @@ type PartitionRoute struct {
 type ProduceRoute struct {
 	*compat.Produce
 	Pause *PauseState
-	// Timeout is the one that the request states.
-	Timeout time.Duration
 	// Endpoints are the brokers that the reply lists beside its hints. An overdue reply may not read them.
 	Endpoints []wire.Broker
-	// Resets says to reset the connection in place of a reply.
-	Resets bool
-	// AwaitedOwner is for [lane.Append.AwaitedOwner].
-	AwaitedOwner atomic.Bool
 
 	brokers  hintedBrokers
 	producer routedProducer
@@ -131,14 +117,9 @@ type ProduceRoute struct {
 type FetchRoute struct {
 	compat.Request
 	Rack string
-	// Ends says to end the connection behind the reply.
-	Ends bool
 
 	brokers hintedBrokers
 	conn    *directConn // once its reads have been routed
-	// door takes the place of conn behind a door, and brief is for [FetchRoute.IdleWait].
-	door  *doorConn
-	brief bool
 	// routes is set once [routedConsumer.strays] has needed it, and lastRoutes once a read has been refused.
 	routes, lastRoutes clientMap
 }

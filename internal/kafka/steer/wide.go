@@ -70,15 +70,6 @@ func (w *WideClients) Note(client compat.Client, acks int, hindered bool, now ti
 
 // A widening is what a connection knows of its client's width.
 type widening struct {
-	cluster Cluster
-	wanted  *WideClients
-	clients *compat.Registry
-	client  *compat.Conn
-	// anyClient says that each broker id will have an address of its own, which every client can bear.
-	anyClient bool
-
-	// appended says that the connection has had a Produce request. It belongs to the reader.
-	appended bool
 	// narrow says that the client's map was not wide when the node last looked, and has not been asked for since.
 	narrow atomic.Bool
 	// nudgeAt is when every node will know that it is to be, or 0.
@@ -87,44 +78,37 @@ type widening struct {
 	refused atomic.Bool
 }
 
-func (w *widening) applies() bool { return w.anyClient || w.client.Gets(compat.WideMaps) }
-
-func (w *widening) noteAppend(r compat.Request) {
-	if !w.appended && w.applies() {
-		w.noteWidth(r.Client())
-	}
-	w.appended = true
-}
+func (c *directConn) widens() bool { return c.client.Gets(compat.WideMaps) }
 
 // noteWidth is for a connection's first append, and the end of each span.
-func (w *widening) noteWidth(client compat.Client) (wide bool) {
-	if wide = w.wideMap(client).width > 0; !wide {
-		w.narrow.Store(true)
+func (c *directConn) noteWidth(client compat.Client) (wide bool) {
+	if wide = c.wideMap(client).width > 0; !wide {
+		c.widening.narrow.Store(true)
 	}
 	return wide
 }
 
-// Widen is [Router.Widen].
-func (w *widening) Widen(r compat.Request, use compat.WindowUse, now instant) (wide, asked bool) {
-	if !w.applies() || w.refused.Load() || r.LacksIdempotence() { // two connections to one node have no order between them
+func (c *directConn) Widen(r compat.Request, use compat.WindowUse, now instant) (wide, asked bool) {
+	if !c.widens() || c.widening.refused.Load() || r.LacksIdempotence() { // two connections to one node have no order between them
 		return false, false
 	}
 	client, hindered := r.Client(), use.Hindrance == compat.PartitionsInTurn
-	asked = w.wanted.Note(client, use.Acks, hindered, w.clients.TimeOf(now))
-	wide = w.noteWidth(client)
-	if hindered && w.narrow.Load() {
-		w.nudgeAt.Store(int64(now + 2*newsTime))
+	asked = c.Wide.Note(client, use.Acks, hindered, c.Clients.TimeOf(now))
+	wide = c.noteWidth(client)
+	if hindered && c.widening.narrow.Load() {
+		c.widening.nudgeAt.Store(int64(now + 2*newsTime))
 	}
 	return wide, asked
 }
 
-// owed is true once, when a hindered producer should ask for Metadata.
-func (w *widening) owed(r compat.Request, now instant) bool {
+// owesWideMap is true once, when a hindered producer should ask for Metadata.
+func (c *directConn) owesWideMap(r compat.Request, now instant) bool {
+	w := &c.widening
 	if at := instant(w.nudgeAt.Load()); at == 0 || now < at {
 		return false
 	}
 	w.nudgeAt.Store(0)
-	return w.wideMap(r.Client()).width > 0 && w.narrow.Swap(false)
+	return c.wideMap(r.Client()).width > 0 && w.narrow.Swap(false)
 }
 
 // A wideMap is the nodes that one client knows under several ids. The zero value has none.
@@ -133,27 +117,27 @@ type wideMap struct {
 	width int32
 }
 
-func (w *widening) wideMap(client compat.Client) (m wideMap) {
-	if !w.applies() {
+func (c *directConn) wideMap(client compat.Client) (m wideMap) {
+	if !c.widens() {
 		return m
 	}
-	if m.nodes = w.cluster.WideNodes(client); len(m.nodes) > 0 {
+	if m.nodes = c.Cluster.WideNodes(client); len(m.nodes) > 0 {
 		m.width = int32((WideConnections + len(m.nodes) - 1) / len(m.nodes))
 	}
 	return m
 }
 
-// mapFor spares a consumer that has the same address and client.id. By default only a producer lets topics be created.
-func (w *widening) mapFor(req *kmsg.MetadataRequest, client compat.Client) wideMap {
-	producer := w.client.HasProduced() && !w.refused.Load()
+// wideMapFor spares a consumer that has the same address and client.id. By default only a producer lets topics be created.
+func (c *directConn) wideMapFor(req *kmsg.MetadataRequest, client compat.Client) wideMap {
+	producer := c.client.HasProduced() && !c.widening.refused.Load()
 	if len(req.Topics) > 0 {
 		producer = req.AllowAutoTopicCreation
-		w.refused.Store(!producer)
+		c.widening.refused.Store(!producer)
 	}
 	if !producer {
 		return wideMap{}
 	}
-	return w.wideMap(client)
+	return c.wideMap(client)
 }
 
 // id is the nth of a node's, of which the first is its own.
@@ -205,10 +189,10 @@ func (d dealer) deal(p *kmsg.MetadataResponseTopicPartition) {
 
 // hintedWidely are the brokers of a reply's hints. An absent node's further ids get its alias too.
 func (c *directConn) hintedWidely(p *ProduceRoute) hintedBrokers {
-	if len(p.brokers) == 0 || !c.widening.applies() {
+	if len(p.brokers) == 0 || !c.widens() {
 		return p.brokers
 	}
-	all, m := slices.Clip(p.brokers), c.widening.wideMap(p.Client())
+	all, m := slices.Clip(p.brokers), c.wideMap(p.Client())
 	for _, b := range p.brokers {
 		if !slices.Contains(c.Cluster.Brokers(), b) {
 			all = append(all, m.extraIDs(b)...)

@@ -30,7 +30,6 @@ func (s *Server) checkUntilShutdown() {
 		now := s.Now()
 		if s.paused() > 0 || s.awaitingRoom() > 0 || s.tabs.areWanted() || now-checked >= CheckInterval {
 			checked = now
-			s.sweepGate()
 			conns := s.allConns()
 			shortOfMemory, logjams := s.memory.Waiting() > 0, s.logjams(conns)
 			for _, c := range conns {
@@ -53,7 +52,7 @@ func (c *Conn) check(now Instant, shortOfMemory bool, logjams map[*admission.All
 	hogsRoom := c.hogsRoomLocked(now, notTaking, logjams)
 	for next := c.first; next != nil && now-next.arrived > c.server.config.PromiseTimeout; next = next.next {
 		if next.promise != nil {
-			next.promise.overdueLocked(now - next.arrived)
+			next.promise.answerLocked(true)
 		}
 	}
 	c.unlockAndWrite()

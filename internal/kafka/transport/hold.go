@@ -77,9 +77,6 @@ func (d *delayedReplies) send(at Instant) {
 	delete(d.due, at)
 	d.mu.Unlock()
 	for _, c := range calls {
-		conn := c.conn
-		conn.mu.Lock()
-		c.answered = true
-		conn.unlockAndQueue()
+		c.Answer()
 	}
 }

@@ -28,13 +28,12 @@ type arrival struct {
 	conn net.Conn
 	// It was accepted at one time, and cannot have been made before the other.
 	at, notBefore time.Time
-	relayed       *Relayed
 }
 
-func (l *lobby) enter(a *arrival) {
+func (l *lobby) enter(conn net.Conn, notBefore time.Time) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.waiting.PushBack(a)
+	l.waiting.PushBack(&arrival{conn, time.Now(), notBefore})
 	signal(l.arrived)
 }
 

@@ -1,10 +1,6 @@
 package transport
 
-import (
-	"time"
-
-	"driftlog/internal/admission"
-)
+import "driftlog/internal/admission"
 
 // A Promise is a reply that waits for work which reads the request's frame, and which cannot be
 // called off. If that takes too long, the check answers the call, and the frame stays until the
@@ -16,8 +12,6 @@ type Promise struct {
 	frame   *buffer
 	charged int
 	pass    admission.Pass // guarded by conn.mu
-	// setAside says that the pass no longer counts in the gate's window.
-	setAside bool
 }
 
 // Work is what a Promise waits for.
@@ -28,22 +22,13 @@ type Work interface {
 	EncodeReply(Occasion) (sendAt Instant, last bool)
 }
 
-// PatientWork may put off the answer that it is overdue.
-type PatientWork interface {
-	Work
-	// MayWait is asked at each check from then on, with the connection's lock held.
-	MayWait(waited time.Duration) bool
-}
-
 // An Occasion is when and why a promised reply is encoded.
 type Occasion struct {
 	Now Instant
 	// Overdue says that the work is still going on, and the reply must tell how far it has come.
 	Overdue bool
-	// Places is how many the connection's calls take, with this one, and without those whose replies are leaving.
+	// Places is how many the connection's calls take, with this one.
 	Places int
-
-	bytes int64
 }
 
 // ChargeBesideFrame accounts for what has been made of the frame, and is kept as long by the promise
@@ -78,42 +63,22 @@ func (p *Promise) Keep(failed bool) {
 		p.answerLocked(false)
 	}
 	p.conn.server.gate.Leave(p.pass)
-	if failed { // a refusal leaves before the reader can meet the end of the stream, and close the connection
-		p.conn.unlockAndWrite()
-	} else {
-		p.conn.unlockAndQueue()
-	}
+	p.conn.unlockAndWrite()
 	p.frame.free()
 	p.conn.server.memory.Give(p.charged)
-}
-
-// overdueLocked makes room in the window even for work that goes on waiting, so that it holds up no other.
-func (p *Promise) overdueLocked(waited time.Duration) {
-	if patient, ok := p.work.(PatientWork); !ok || !patient.MayWait(waited) {
-		p.answerLocked(true)
-	}
-	if !p.setAside {
-		p.setAside = true
-		p.conn.server.gate.SetAside(&p.pass)
-	}
 }
 
 func (p *Promise) answerLocked(overdue bool) {
 	c, s := p.call, p.conn.server
 	now := s.Now()
-	sendAt, last := p.work.EncodeReply(Occasion{now, overdue, p.conn.waitingPlacesLocked(), p.pass.Bytes})
+	sendAt, last := p.work.EncodeReply(Occasion{now, overdue, p.conn.places})
 	if last {
 		p.conn.finishLocked()
 		p.conn.parting = p.conn.parting || len(c.encoded) > 0
 	}
+	if overdue {
+		s.gate.SetAside(&p.pass)
+	}
 	c.promise, p.call = nil, nil
 	c.answered = sendAt == now || !s.delayed.add(c, now, sendAt)
-}
-
-func (c *Conn) waitingPlacesLocked() int {
-	places := c.places
-	for call := c.first; call != nil && call.answered; call = call.next {
-		places -= call.places
-	}
-	return places
 }

@@ -9,13 +9,12 @@ import (
 	"os"
 	"runtime"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
 )
 
-// A poller watches all of a listener's TCP connections with its own epoll, and serves those that are parked.
+// A poller watches many TCP connections with its own epoll, and serves those that are parked.
 // It works in rounds: a bulk request waits far longer for its answer anyway, and waking
 // a thread for each request costs more than serving it (journal/connections.md).
 type poller struct {
@@ -32,16 +31,12 @@ type poller struct {
 
 const (
 	// roundInterval is the most that a request waits for its round. An idle poller wakes at once.
-	roundInterval      = time.Millisecond
-	maxEventsPerReader = 512
+	roundInterval  = time.Millisecond
+	maxRoundEvents = 512
 	// After eventsPerTurn, all other work has a turn. Requests that have been read must be finished
 	// before more are: they wait for the processor a dozen times on their way to the store and back.
-	eventsPerTurn = 32
-	// Reading is nearly half of what a one-event request costs.
-	coresPerReader = 2
-	// A round has one more reader for each eventsPerReader. A thread that is woken for fewer spends
-	// more on waking, and on filling its core's caches, than on them (journal/hot-path.md).
-	eventsPerReader = 64
+	eventsPerTurn  = 32
+	coresPerPoller = 4
 )
 
 func idleBytesOf(listener net.Listener) int {
@@ -55,13 +50,20 @@ func (s *Server) socketsFor(listener net.Listener) (socketMaker, error) {
 	if backlogOf(listener).tcp == nil {
 		return newStreamSocket, nil
 	}
-	p, err := newPoller()
-	if err != nil {
-		return nil, err
+	pollers := make([]*poller, max(1, runtime.GOMAXPROCS(0)/coresPerPoller))
+	for i := range pollers {
+		p, err := newPoller()
+		if err != nil {
+			return nil, err
+		}
+		pollers[i] = p
+		s.background.Go(func() { p.run(s.ctx) })
 	}
-	s.background.Go(func() { p.run(s.ctx) })
-	growFileTable(p.epoll, min(s.config.MaxConnections, int(s.tabs.capacity)/idleBytesOf(listener)))
+	growFileTable(pollers[0].epoll, min(s.config.MaxConnections, int(s.tabs.capacity)/idleBytesOf(listener)))
+	accepted := 0
 	return func(conn net.Conn) (socket, error) {
+		accepted++
+		p := pollers[accepted%len(pollers)]
 		if secured, isTLS := conn.(*tls.Conn); isTLS {
 			return p.adoptTLS(secured)
 		}
@@ -162,13 +164,18 @@ func (p *poller) dispatch(event unix.EpollEvent, unseen time.Duration) {
 func (p *poller) run(ctx context.Context) {
 	defer p.close()
 	context.AfterFunc(ctx, func() { p.doorbell.Close() })
-	readers := max(1, runtime.GOMAXPROCS(0)/coresPerReader)
-	events := make([]unix.EpollEvent, readers*maxEventsPerReader)
-	// All that was ready by caughtUp has been seen.
+	events := make([]unix.EpollEvent, maxRoundEvents)
+	// A poller that is short of processor has a queue in its sockets. That counts as part of each request's time,
+	// so the window shrinks until the queue is at the gate instead. All that was ready by caughtUp has been seen.
 	for caughtUp := time.Now(); ctx.Err() == nil; {
 		began := time.Now()
-		ready := readyEvents(p.epoll, events)
-		p.serveRound(ready, min(readers, 1+len(ready)/eventsPerReader), caughtUp)
+		ready, unseen := readyEvents(p.epoll, events), began.Sub(caughtUp)
+		for i, event := range ready {
+			if p.dispatch(event, unseen); (i+1)%eventsPerTurn == 0 {
+				runtime.Gosched()
+				unseen = time.Since(caughtUp)
+			}
+		}
 		if len(ready) == 0 {
 			if err := p.awaitDoorbell(events); err != nil && ctx.Err() == nil {
 				panic(fmt.Sprintf("transport: cannot wait for clients: %v", err))
@@ -179,30 +186,6 @@ func (p *poller) run(ctx context.Context) {
 			time.Sleep(roundInterval - time.Since(began))
 		}
 	}
-}
-
-// serveRound returns when so many goroutines, of which the caller is one, have dispatched the events.
-// A socket has one event in a round, so no two of them meet at one.
-func (p *poller) serveRound(ready []unix.EpollEvent, readers int, caughtUp time.Time) {
-	var taken atomic.Int32
-	read := func() {
-		for served, unseen := 1, time.Since(caughtUp); ; served++ {
-			next := int(taken.Add(1)) - 1
-			if next >= len(ready) {
-				return
-			}
-			if p.dispatch(ready[next], unseen); served%eventsPerTurn == 0 {
-				runtime.Gosched()
-				unseen = time.Since(caughtUp)
-			}
-		}
-	}
-	var others sync.WaitGroup
-	for range readers - 1 {
-		others.Go(read)
-	}
-	read()
-	others.Wait()
 }
 
 func (p *poller) awaitDoorbell(scratch []unix.EpollEvent) error {

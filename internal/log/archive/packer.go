@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"unsafe"
 
 	"driftlog/internal/batch"
 	"driftlog/internal/format"
@@ -24,7 +25,7 @@ const (
 	leastRootRefs = 8
 	// tallestEarlyLevel is the last that a page may have unless it is full. The format has one more.
 	tallestEarlyLevel = 13
-	refBytes          = format.RefBytes
+	refBytes          = int64(unsafe.Sizeof(format.Ref{}))
 )
 
 // A Run is consecutive committed batches of one partition, or a [format.StandIn] for them, in
@@ -158,9 +159,12 @@ func (h *History) appending(merges uint8) indexer {
 // since a page must lie in a pack that has a section below it.
 func (h *History) appendingWithin(rootBytes int64) indexer {
 	return func(pack *format.Pack, head []byte) (format.PackNotice, [][]byte) {
-		spare := rootBytes/refBytes - h.refs
+		spare := rootBytes / refBytes
+		for _, root := range h.roots {
+			spare -= int64(len(root.Refs))
+		}
 		for _, section := range pack.Sections {
-			spare += int64(h.roots[section.Partition].Refs())
+			spare += int64(len(h.edit(section.Partition).Refs))
 		}
 		return h.indexWithin(pack, head, 0, max(leastRootRefs, spare/int64(len(pack.Sections))))
 	}

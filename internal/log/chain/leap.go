@@ -8,37 +8,14 @@ import (
 	"driftlog/internal/store"
 )
 
-// These are for a follower that serves readers, or that finds its lane cold: far past its newest checkpoint.
+// These are for a follower that serves readers, and never takes over.
 
 const (
 	// leapHeadBytes takes the place of HeadGuessBytes when hundreds of slots are read at once.
 	leapHeadBytes = 8 << 10
-	// leapBytes of long heads are read at once, and more only while the loader has room for them.
-	leapBytes = 4 << 20
-	// headCopies is about what a head takes while it is read and decoded, for each of its bytes.
-	headCopies = 4
 	// leapPages bounds one leap, so that other lanes get their turn.
 	leapPages = 8
 )
-
-// A ColdReader decides when a follower reads a cold lane, so that several do not all read the same slots.
-type ColdReader interface {
-	// AwaitTurn comes before each page of slots from next on. An error ends the read.
-	AwaitTurn(ctx context.Context, next format.Position) error
-	// CaughtUp says that a CatchUp which found the lane cold has no more pages to read.
-	CaughtUp()
-}
-
-func (f *Follower) leapToTheEnd(ctx context.Context) error {
-	err := f.Cold.AwaitTurn(ctx, f.next())
-	for more := true; more && err == nil; {
-		more, err = f.Leap(ctx)
-	}
-	if err == nil {
-		f.Cold.CaughtUp()
-	}
-	return err
-}
 
 // Seed takes a committed state that this node had anyway, which saves reading up to it.
 func (f *Follower) Seed(state Fold) {
@@ -76,12 +53,7 @@ func (f *Follower) Leap(ctx context.Context) (more bool, err error) {
 			return false, err
 		}
 		before := f.next()
-		if more = len(listed) == request.Limit; more && f.Cold != nil {
-			if err := f.Cold.AwaitTurn(ctx, before); err != nil {
-				return false, err
-			}
-		}
-		if more && page < leapPages {
+		if more = len(listed) == request.Limit; more && page < leapPages {
 			request.After = listed[request.Limit-1].Key
 			listing = f.client.Start(ctx, request)
 		}
@@ -127,12 +99,9 @@ func (f *Follower) foldListed(ctx context.Context, listed []store.Object) error 
 	for epoch := f.next().Epoch; epoch <= last && len(opens) <= len(positions); epoch++ {
 		opens = append(opens, f.client.Start(ctx, store.Request{Op: store.Get, Class: store.Flush, Key: format.OpenKey(f.lane, epoch+1)}))
 	}
-	first := f.next().Epoch
-	return f.readHeads(ctx, positions, func() error { return f.foldEpochs(opens[f.next().Epoch-first:]) })
-}
-
-// foldEpochs folds what is known, given the gets of the open records after the follower's epoch.
-func (f *Follower) foldEpochs(opens []store.Pending) error {
+	if err := f.readHeads(ctx, positions); err != nil {
+		return err
+	}
 	for _, pending := range opens {
 		epoch := f.next().Epoch
 		open, err := Decode(pending.Wait(), format.DecodeOpen)
@@ -148,47 +117,29 @@ func (f *Follower) foldEpochs(opens []store.Pending) error {
 	return f.fold(nil)
 }
 
-// readHeads takes a second round trip for those that are longer than was guessed, and more only if they do not fit
-// in memory together. It has each lot folded before it reads the next.
-func (f *Follower) readHeads(ctx context.Context, positions []format.Position, fold func() error) error {
+// readHeads takes a second round trip, and no more, for those that are longer than was guessed.
+func (f *Follower) readHeads(ctx context.Context, positions []format.Position) error {
+	get := func(at format.Position, bytes int) store.Pending {
+		r := f.probeRequest(at)
+		r.Range.Length = int64(bytes)
+		return f.client.Start(ctx, r)
+	}
 	heads := make([]store.Pending, len(positions))
 	for i, at := range positions {
-		heads[i] = f.getHead(ctx, at, leapHeadBytes)
+		heads[i] = get(at, leapHeadBytes)
 	}
-	for {
-		read, err := f.readLot(ctx, positions, heads, fold)
-		if positions, heads = positions[read:], heads[read:]; err != nil || len(positions) == 0 {
-			return err
+	for i, at := range positions {
+		if headBytes, lacks := heads[i].Wait().LacksHead(); lacks {
+			heads[i] = get(at, headBytes)
 		}
 	}
-}
-
-// readLot finishes the first of some heads whose gets have begun, and at least one.
-func (f *Follower) readLot(ctx context.Context, positions []format.Position, heads []store.Pending, fold func() error) (read int, _ error) {
-	room := f.loader.Spare(ctx, headCopies*leapBytes)
-	defer room.Give()
-	for ; read < len(positions); read++ {
-		if headBytes, lacks := heads[read].Wait().LacksHead(); lacks {
-			if !room.Take(headCopies * int64(headBytes)) {
-				break
-			}
-			heads[read] = f.getHead(ctx, positions[read], headBytes)
-		}
-	}
-	for i, at := range positions[:read] {
+	for i, at := range positions {
 		if err := f.note(ctx, at, heads[i].Wait()); err != nil {
-			return 0, format.InObject(format.SlotKey(f.lane, at), err)
+			return format.InObject(format.SlotKey(f.lane, at), err)
 		}
 		heads[i] = nil
 	}
-	f.dropPassed() // an earlier lot may have ended their epoch
-	return read, fold()
-}
-
-func (f *Follower) getHead(ctx context.Context, at format.Position, bytes int) store.Pending {
-	r := f.probeRequest(at)
-	r.Range.Length = int64(bytes)
-	return f.client.Start(ctx, r)
+	return nil
 }
 
 // Confirm is a CatchUp after which the fold has all that was committed when it was called: the next

@@ -62,7 +62,7 @@ func (f *Follower) TakeOver(ctx context.Context, self format.NodeID, nonce forma
 	}
 	open := format.Open{Lane: f.lane, Epoch: f.next().Epoch + 1, ClosingSeal: f.next().Slot, Owner: self, Nonce: nonce}
 	key := format.OpenKey(f.lane, open.Epoch)
-	result := store.Do(ctx, f.client, store.Request{Op: store.Claim, Class: store.Flush, Key: key, Body: [][]byte{open.Encode()}, Urgent: true})
+	result := store.Do(ctx, f.client, store.Request{Op: store.Claim, Class: store.Flush, Key: key, Body: [][]byte{open.Encode()}})
 	if result.Err != nil {
 		return nil, result.Err
 	}
@@ -114,32 +114,21 @@ func (f *Follower) seal(ctx context.Context) error {
 		if _, sealed := f.ahead[f.next()]; sealed {
 			return nil
 		}
-		request := f.sealRequest
-		if lead == firstSeals {
-			request = func(at format.Position) store.Request { return urgent(f.sealRequest(at)) }
-		}
-		if err := f.visit(ctx, lead, request, true); err != nil {
+		if err := f.visit(ctx, lead, f.sealRequest, true); err != nil {
 			return err
 		}
 	}
 }
 
-// urgent is for the steps of a takeover, which come one after another while the lane's clients wait.
-func urgent(r store.Request) store.Request {
-	r.Urgent = true
-	return r
-}
-
 // checkSeal makes sure that the seal's slot has never held a committed segment.
 func (f *Follower) checkSeal(ctx context.Context) error {
-	listing := f.client.Start(ctx, urgent(newestCheckpointRequest(f.lane)))
+	listing := f.client.Start(ctx, newestCheckpointRequest(f.lane))
 	past := slotsFromRequest(f.lane, f.next())
 	past.Limit, past.Impatient = maxLead+witnessSlots, true // more than one takeover's seals
-	later, unread := f.client.Start(ctx, urgent(past)), f.next()
+	later, unread := f.client.Start(ctx, past), f.next()
 	// A standby that has watched the chain end here is spared the wait. Offers alone may have stopped long ago.
 	if f.offered.Epoch < f.next().Epoch || f.endSeen != f.next() {
-		probe := func(at format.Position) store.Request { return urgent(f.probeRequest(at)) }
-		if err := f.visit(ctx, witnessSlots, probe, false); err != nil {
+		if err := f.visit(ctx, witnessSlots, f.probeRequest, false); err != nil {
 			return err
 		}
 		unread.Slot += witnessSlots
@@ -199,7 +188,7 @@ func (f *Follower) readLast(ctx context.Context, listing store.Result, from form
 		if _, known := f.ahead[at]; known {
 			return nil
 		}
-		return f.readHeads(ctx, []format.Position{at}, func() error { return nil })
+		return f.readHeads(ctx, []format.Position{at})
 	}
 	return err
 }

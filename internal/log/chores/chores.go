@@ -142,7 +142,7 @@ func (c *Chores) locked(f func()) {
 
 // A snapshot is what chores need of the committed state, at one instant.
 type snapshot struct {
-	partitions []*format.PartitionState
+	partitions []format.PartitionState
 	history    *archive.History
 	departed   []format.Departure
 	retentions map[format.TopicID]archive.Retention
@@ -156,7 +156,10 @@ func (c *Chores) inspect(f func(*fold.State)) {
 
 func (c *Chores) snapshot() (s snapshot) {
 	c.inspect(func(state *fold.State) {
-		s.partitions, s.history, s.departed = state.Share(), state.History().Snapshot(), state.Departures()
+		s.history, s.departed = state.History().Snapshot(), state.Departures()
+		for _, p := range state.Partitions() {
+			s.partitions = append(s.partitions, state.Held(p).PartitionState)
+		}
 	})
 	s.retentions = map[format.TopicID]archive.Retention{}
 	for _, p := range s.partitions {
@@ -218,9 +221,9 @@ func (c *Chores) keeper(s snapshot) archive.Keeper {
 func (s snapshot) retention(p format.Partition) archive.Retention { return s.retentions[p.Topic] }
 
 // of leaves out all partitions but some, which are in order.
-func (s snapshot) of(partitions []*format.PartitionState) snapshot {
-	s.partitions = slices.DeleteFunc(s.partitions, func(p *format.PartitionState) bool {
-		_, found := slices.BinarySearchFunc(partitions, p, func(a, b *format.PartitionState) int { return a.Partition.Compare(b.Partition) })
+func (s snapshot) of(partitions []format.PartitionState) snapshot {
+	s.partitions = slices.DeleteFunc(s.partitions, func(p format.PartitionState) bool {
+		_, found := slices.BinarySearchFunc(partitions, p, func(a, b format.PartitionState) int { return a.Partition.Compare(b.Partition) })
 		return !found
 	})
 	return s
@@ -409,12 +412,11 @@ func (c *Chores) Expire(ctx context.Context) (freed int, err error) {
 	var trims []format.Trim
 	var packs []format.PackID
 	now := c.client.Time()
-	var backlogged bool
-	c.locked(func() { c.merged, backlogged = nil, len(c.freed) >= archive.MaxFreedPacks })
+	c.locked(func() { c.merged = nil })
 	damage := c.afresh(ctx, func(fresh snapshot) (err error) {
 		s = fresh
 		keeper := c.keeper(s)
-		keeper.Ages, keeper.Backlogged = &c.ages, backlogged
+		keeper.Ages = &c.ages
 		trims, packs, err = keeper.Expire(ctx, s.history, s.logs(), now)
 		return err
 	})

@@ -3,6 +3,7 @@ package fold
 import (
 	"context"
 	"maps"
+	"slices"
 
 	"driftlog/internal/format"
 	"driftlog/internal/log/chain"
@@ -12,13 +13,13 @@ import (
 // Bare returns a copy of the state without its producers and its groups' records, which is all that readers need.
 func (s *State) Bare() *State {
 	bare := NewState(s.Lane)
-	bare.Tip, bare.CatalogSlots, bare.Version, bare.Trash = s.Tip, s.CatalogSlots, s.Version, s.Trash
+	bare.Tip, bare.CatalogSlots, bare.Version = s.Tip, s.CatalogSlots, s.Version
 	bare.order, bare.history, bare.moves, bare.departed = s.order, *s.history.Snapshot(), s.moves, maps.Clone(s.departed)
-	bare.partitions = make(map[format.Partition]*Partition, len(s.partitions))
-	bare.held = make([]*Partition, len(s.held))
-	for i, shared := range s.Share() {
-		bare.held[i] = &Partition{PartitionState: shared}
-		bare.partitions[s.order[i]] = bare.held[i]
+	for name, p := range s.partitions {
+		copied := &Partition{PartitionState: p.PartitionState}
+		copied.Runs, copied.Epochs = slices.Clip(p.Runs), slices.Clip(p.Epochs)
+		copied.Parts.Aborts = slices.Clip(p.Parts.Aborts)
+		bare.partitions[name] = copied
 	}
 	for shard := range s.shards {
 		bare.shards[shard] = map[string][]byte{}
@@ -48,20 +49,12 @@ func LoadBare(ctx context.Context, client store.Client, lane format.LaneID, next
 	if next == chain.Nowhere {
 		return NewState(lane), nil
 	}
-	var bare *State
-	err := useRoot(ctx, client, store.Flush, format.CheckpointKey(lane, next), func(root *format.Checkpoint) { bare = restoreBare(root) })
-	return bare, err
-}
-
-// restoreBare makes no second copy, since a wide lane's state takes many megabytes.
-func restoreBare(root *format.Checkpoint) *State {
-	root.Producers, root.SetAside, root.SweptTo = nil, nil, ""
-	for i := range root.Shards {
-		root.Shards[i].Records = map[string][]byte{}
+	root, err := GetRoot(ctx, client, store.Flush, format.CheckpointKey(lane, next))
+	if err != nil {
+		return nil, err
 	}
-	bare := restore(root)
-	bare.unpackedBytes = 0
-	return bare
+	root.Producers = nil
+	return restore(root).Bare(), nil
 }
 
 // Lend encodes a bare state for another node's [Borrow], as a checkpoint's root that is never stored.
@@ -81,5 +74,5 @@ func Borrow(lane format.LaneID, lent []byte) (*State, error) {
 	} else if root.Lane != lane {
 		return nil, format.Damaged("is an image of lane %d", root.Lane)
 	}
-	return restoreBare(root), nil
+	return restore(root).Bare(), nil
 }

@@ -46,12 +46,14 @@ func ContinueCheckpoints(ctx context.Context, client store.Client, bounds format
 	return written, err
 }
 
-// checkpoint is all but the producers. No later segment changes it.
+// checkpoint is all but the producers. It shares the partitions' slices, whose elements never change.
 func (s *State) checkpoint() *format.Checkpoint {
 	c := &format.Checkpoint{
-		Lane: s.Lane, Next: s.Next, Owner: s.Owner, Nonce: s.Nonce, ClockMillis: s.ClockMillis, CatalogSlots: s.CatalogSlots, Version: s.Version, Trash: s.Trash,
+		Lane: s.Lane, Next: s.Next, Owner: s.Owner, Nonce: s.Nonce, ClockMillis: s.ClockMillis, CatalogSlots: s.CatalogSlots, Version: s.Version,
 		History: s.history.Save(), SetAside: s.setAside, SweptTo: s.sweptTo, Moves: s.moves, Departures: s.Departures(),
-		Partitions: s.Share(),
+	}
+	for _, p := range s.order {
+		c.Partitions = append(c.Partitions, s.partitions[p].PartitionState)
 	}
 	for _, shard := range s.Shards() {
 		c.Shards = append(c.Shards, format.ShardState{Shard: shard, Records: s.Records(shard)})
@@ -66,26 +68,20 @@ func (s *State) SameAs(other *State) bool {
 
 // LoadCheckpoint returns the state in one checkpoint.
 func LoadCheckpoint(ctx context.Context, client store.Client, lane format.LaneID, next format.Position) (*State, error) {
-	var state *State
-	var root *format.Checkpoint
-	err := useRoot(ctx, client, store.Flush, format.CheckpointKey(lane, next), func(got *format.Checkpoint) { state, root = restore(got), got })
+	root, err := GetRoot(ctx, client, store.Flush, format.CheckpointKey(lane, next))
 	if err != nil {
 		return nil, err
 	}
+	state := restore(root)
 	if err := state.loadParts(ctx, client, root); err != nil {
 		return nil, err
 	}
 	return state, nil
 }
 
-// FromRoot returns the state in a checkpoint's root, without the producers that are in its parts.
-func FromRoot(root *format.Checkpoint) *State { return restore(root) }
-
 func restore(c *format.Checkpoint) *State {
 	s := NewState(c.Lane)
 	s.Next, s.Owner, s.Nonce, s.ClockMillis, s.CatalogSlots, s.Version = c.Next, c.Owner, c.Nonce, c.ClockMillis, c.CatalogSlots, c.Version
-	s.Trash = c.Trash
-	s.partitions = make(map[format.Partition]*Partition, len(c.Partitions))
 	for _, p := range c.Partitions {
 		s.partitions[p.Partition] = &Partition{PartitionState: p}
 		s.unpackedBytes += format.BytesOf(p.Runs)

@@ -3,7 +3,6 @@ package fold
 import (
 	"maps"
 	"slices"
-	"sync/atomic"
 
 	"driftlog/internal/format"
 	"driftlog/internal/log/archive"
@@ -21,17 +20,10 @@ type State struct {
 	CatalogSlots int64
 	// Version is the write version as of those slots. Only what every node of this build reads may be written ahead of it.
 	Version format.Version
-	// Trash is as of those slots too. So any owner or replica of a lane that is past a deletion knows of it, whatever its node's catalog says.
-	Trash format.Trash
 
 	partitions map[format.Partition]*Partition
 	order      []format.Partition // the keys of partitions, sorted
-	held       []*Partition       // its values, likewise
 	shards     map[format.Shard]map[string][]byte
-	// producerEntries is the sum over the partitions' tables.
-	producerEntries int
-	// sharings counts the calls of Share, which may run side by side.
-	sharings atomic.Uint64
 
 	history       archive.History
 	unpackedBytes int64
@@ -44,11 +36,8 @@ type State struct {
 
 // A Partition is all that a lane knows of one.
 type Partition struct {
-	// PartitionState may be shared, so it is changed only after [State.edit]. The next segment may replace it.
-	*format.PartitionState
-	// unsharedAt is one more than what the State's sharings were when that was made for this partition alone, or else 0.
-	unsharedAt uint64
-	Producers  producers.Table
+	format.PartitionState
+	Producers producers.Table
 	// Legacy is nil unless one has been folded since the last run. No checkpoint has it.
 	Legacy *format.Legacy
 }
@@ -66,44 +55,16 @@ func NewState(lane format.LaneID) *State {
 // Partitions returns the lane's partitions in order. The caller must not change the slice.
 func (s *State) Partitions() []format.Partition { return s.order }
 
-// Partition returns a partition's state, or nil if it is not on this lane. The caller must not change it,
-// or keep it past the next segment.
+// Partition returns a partition's state, or nil if it is not on this lane. The caller must not change it.
 func (s *State) Partition(p format.Partition) *format.PartitionState {
 	if part := s.partitions[p]; part != nil {
-		return part.PartitionState
+		return &part.PartitionState
 	}
 	return nil
 }
 
 // Held is Partition, with its producers.
 func (s *State) Held(p format.Partition) *Partition { return s.partitions[p] }
-
-// Share returns the partitions' states, in order. No later segment changes them. So chores, checkpoints and
-// replicas cost a word a partition, and a copy only of those that are written to meanwhile.
-func (s *State) Share() (states []*format.PartitionState) {
-	s.sharings.Add(1)
-	states = slices.Grow(states, len(s.held))
-	for _, p := range s.held {
-		states = append(states, p.PartitionState)
-	}
-	return states
-}
-
-// edit is Held for a partition whose state is about to change.
-func (s *State) edit(name format.Partition) *Partition {
-	p := s.partitions[name]
-	if now := s.sharings.Load() + 1; p != nil && p.unsharedAt != now {
-		own := *p.PartitionState
-		if p.unsharedAt == 0 { // another State may append to the same arrays
-			own.Runs, own.Epochs, own.Parts.Aborts = slices.Clip(own.Runs), slices.Clip(own.Epochs), slices.Clip(own.Parts.Aborts)
-		}
-		p.PartitionState, p.unsharedAt = &own, now
-	}
-	return p
-}
-
-// AllHeld are the lane's partitions, in order. The caller must change nothing of them.
-func (s *State) AllHeld() []*Partition { return s.held }
 
 // HasShard reports whether a shard is on the lane.
 func (s *State) HasShard(shard format.Shard) bool { return s.shards[shard] != nil }
@@ -121,13 +82,11 @@ func (s *State) SetAside() []format.Position { return s.setAside }
 func (s *State) SweptTo() string { return s.sweptTo }
 
 // ProducerEntries counts the (producer, partition) pairs that the lane has in memory.
-func (s *State) ProducerEntries() int { return s.producerEntries }
-
-// changeProducers keeps that count.
-func (s *State) changeProducers(p *Partition, change func()) {
-	s.producerEntries -= p.Producers.Len()
-	change()
-	s.producerEntries += p.Producers.Len()
+func (s *State) ProducerEntries() (entries int) {
+	for _, p := range s.partitions {
+		entries += p.Producers.Len()
+	}
+	return entries
 }
 
 // Shards returns the lane's shards in order.
@@ -149,7 +108,7 @@ func (s *State) Apply(segment *format.Segment) error { return s.Advance(segment,
 func (s *State) apply(segment *format.Segment) error {
 	for _, recalled := range segment.Recalled {
 		if p := s.partitions[recalled.Partition]; p != nil {
-			s.changeProducers(p, func() { p.Producers.Restore(recalled.Producer) })
+			p.Producers.Restore(recalled.Producer)
 		}
 	}
 	var from int32
@@ -174,7 +133,7 @@ func (s *State) apply(segment *format.Segment) error {
 }
 
 func (s *State) applyRun(run *format.Run, from int32) error {
-	p := s.edit(run.Partition)
+	p := s.partitions[run.Partition]
 	if p == nil {
 		return format.Damaged("appends to partition %v, which is not on the lane", run.Partition)
 	}
@@ -196,7 +155,7 @@ func (s *State) applyRun(run *format.Run, from int32) error {
 	})
 	s.unpackedBytes, p.Legacy = s.unpackedBytes+int64(run.Bytes), nil
 	for _, sequence := range run.Sequences {
-		s.changeProducers(p, func() { p.Producers.Record(sequence, Seconds(s.ClockMillis)) })
+		p.Producers.Record(sequence, Seconds(s.ClockMillis))
 	}
 	return nil
 }
@@ -221,12 +180,12 @@ func (s *State) place(placement format.Placement) error {
 	if placement.CatalogSlots <= s.CatalogSlots {
 		return format.Damaged("repeats the catalog up to slot %d", placement.CatalogSlots)
 	}
-	s.CatalogSlots, s.Version, s.Trash = placement.CatalogSlots, max(s.Version, placement.Version), placement.Trash
+	s.CatalogSlots, s.Version = placement.CatalogSlots, max(s.Version, placement.Version)
 	for _, p := range placement.Partitions {
 		if s.partitions[p] != nil {
 			return format.Damaged("places partition %v a second time", p)
 		}
-		s.partitions[p] = &Partition{PartitionState: &format.PartitionState{Partition: p, PlacedIn: s.Next.Epoch}}
+		s.partitions[p] = &Partition{PartitionState: format.PartitionState{Partition: p, PlacedIn: s.Next.Epoch}}
 	}
 	for _, shard := range placement.Shards {
 		if s.shards[shard] != nil {
@@ -234,41 +193,25 @@ func (s *State) place(placement format.Placement) error {
 		}
 		s.shards[shard] = map[string][]byte{}
 	}
-	if len(placement.Partitions)+len(placement.Dropped) > 0 {
-		s.drop(placement.Dropped)
-		s.sortPartitions()
-	}
-	return nil
-}
-
-func (s *State) drop(topics []format.TopicID) {
-	dropped := map[format.TopicID]bool{}
-	for _, topic := range topics {
-		dropped[topic] = true
-	}
 	for name, p := range s.partitions {
-		if dropped[name.Topic] {
-			s.dropRuns(s.edit(name), p.End)
+		if slices.Contains(placement.Dropped, name.Topic) {
+			s.dropRuns(p, p.End)
 			s.history.Drop(name)
 			delete(s.partitions, name)
 		}
 	}
 	for name := range s.departed {
-		if dropped[name.Topic] {
+		if slices.Contains(placement.Dropped, name.Topic) {
 			s.history.Drop(name)
 			delete(s.departed, name)
 		}
 	}
+	s.sortPartitions()
+	return nil
 }
 
-// sortPartitions follows any change of which partitions the lane has.
 func (s *State) sortPartitions() {
-	s.order = format.SortedPartitions(s.partitions)
-	s.held, s.producerEntries = make([]*Partition, len(s.order)), 0
-	for i, name := range s.order {
-		s.held[i] = s.partitions[name]
-		s.producerEntries += s.held[i].Producers.Len()
-	}
+	s.order = slices.SortedFunc(maps.Keys(s.partitions), format.Partition.Compare)
 }
 
 // Seconds is a reading of a lane's clock, as producers' entries have it.

@@ -13,7 +13,7 @@ func (s *State) History() *archive.History { return &s.history }
 // OldestUnpacked is the first slot whose body may be the only copy of some event.
 func (s *State) OldestUnpacked() format.Position {
 	oldest := s.Next
-	for _, p := range s.held {
+	for _, p := range s.partitions {
 		if len(p.Runs) > 0 && p.Runs[0].Segment.Before(oldest) {
 			oldest = p.Runs[0].Segment
 		}
@@ -43,7 +43,7 @@ func (s *State) applyUpkeep(u format.Upkeep) error {
 		}
 	}
 	for _, trim := range u.Trims {
-		p := s.edit(trim.Partition)
+		p := s.partitions[trim.Partition]
 		if p == nil {
 			continue
 		}
@@ -59,8 +59,8 @@ func (s *State) applyUpkeep(u format.Upkeep) error {
 		s.sweptTo = u.SweptTo
 	}
 	if u.Raise {
-		for _, name := range s.order {
-			s.edit(name).EpochShift++
+		for _, p := range s.partitions {
+			p.EpochShift++
 		}
 	}
 	return nil
@@ -68,7 +68,7 @@ func (s *State) applyUpkeep(u format.Upkeep) error {
 
 func (s *State) applyPack(notice format.PackNotice) error {
 	for _, entry := range notice.Entries {
-		p := s.edit(entry.Partition)
+		p := s.partitions[entry.Partition]
 		if p == nil {
 			continue
 		}
@@ -102,9 +102,9 @@ func (s *State) dropRuns(p *Partition, offset int64) {
 // applySpills skips a partition that has left, even if it has come back: its spills may have changed.
 func (s *State) applySpills(notices []format.SpillNotice) {
 	for _, notice := range notices {
-		if p := s.edit(notice.Partition); p != nil && s.LeaderEpochOf(p) == notice.LeaderEpoch {
+		if p := s.partitions[notice.Partition]; p != nil && s.LeaderEpochOf(p) == notice.LeaderEpoch {
 			p.Spills = p.Spills.With(notice)
-			s.changeProducers(p, func() { p.Producers.DropSpilled(p.Spills) })
+			p.Producers.DropSpilled(p.Spills)
 		}
 	}
 }

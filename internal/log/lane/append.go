@@ -19,6 +19,8 @@ type cursor struct {
 	drafted   []*Append
 	// appendTime is the latest that a batch was given. It does not go back, even if the clock does.
 	appendTime int64
+	// producers are those that have a batch that is not committed yet.
+	producers map[int64]uncommitted
 
 	// spilling is an offset. Entries before it may have left the table by the time that a new batch is folded.
 	spilling int64
@@ -55,8 +57,7 @@ func (o *Owner) Append(a *Append) {
 // cursorFor refuses the append, and returns nil, unless its partition takes it here.
 func (o *Owner) cursorFor(a *Append) *cursor {
 	c := o.cursor(a.Partition)
-	// A partition in the trash still takes markers, so that its transactions end as they do elsewhere.
-	if c == nil || o.trash.Has(a.Partition.Topic) || a.Forwarded && a.LeaderEpoch < o.heldSince(a.Partition) {
+	if c == nil || a.Forwarded && a.LeaderEpoch < o.heldSince(a.Partition) {
 		o.turnAway(a, ErrNotOwner)
 		return nil
 	}
@@ -84,12 +85,7 @@ func (o *Owner) take(c *cursor, a *Append) {
 	if a.Batch.Idempotent() && !o.admit(c, a) {
 		return
 	}
-	if a.Batch.Positioned() {
-		if a.Batch.BaseOffset() != c.end {
-			o.Answer(a.outcome(ErrMisplaced))
-			return
-		}
-	} else if a.Batch.LogAppendTime() {
+	if a.Batch.LogAppendTime() {
 		c.appendTime = max(c.appendTime, a.ClockMillis)
 		a.AppendTime = c.appendTime
 	}
@@ -103,9 +99,7 @@ func (o *Owner) take(c *cursor, a *Append) {
 // draftBatch gives a batch the partition's next offsets. The draft has room for it.
 func (o *Owner) draftBatch(c *cursor, a *Append) {
 	a.Offset = c.end
-	if c.end += int64(a.Batch.Count()); a.Batch.Positioned() {
-		c.end = a.Batch.NextOffset() // it may have gaps
-	}
+	c.end += int64(a.Batch.Count())
 	if len(c.drafted) == 0 {
 		o.draft.cursors = append(o.draft.cursors, c)
 	}
@@ -178,7 +172,7 @@ func (o *Owner) cursor(p format.Partition) *cursor {
 		if committed == nil {
 			return nil
 		}
-		c = &cursor{committed: committed, end: committed.End, arrived: order.FenceAfter(o.arrivedAt)}
+		c = &cursor{committed: committed, end: committed.End, producers: map[int64]uncommitted{}, arrived: order.FenceAfter(o.arrivedAt)}
 		c.past = o.inherit(c)
 		o.cursors[p] = c
 	}
@@ -188,7 +182,7 @@ func (o *Owner) cursor(p format.Partition) *cursor {
 // admit reports whether an idempotent batch is its producer's next. If not, it sees to the answer.
 func (o *Owner) admit(c *cursor, a *Append) bool {
 	sequence := producers.SequenceOf(a.Batch, a.Digest, c.end)
-	ahead, isAhead := o.uncommitted[producerOf{a.Partition, sequence.Producer}]
+	ahead, isAhead := c.producers[sequence.Producer]
 	last, inTable := &ahead.Producer, true
 	if !isAhead {
 		last = c.committed.Producers.Find(sequence.Producer)
@@ -226,7 +220,7 @@ func (o *Owner) admit(c *cursor, a *Append) bool {
 		if a.recalled != nil {
 			a.recalled.Overtaken = true
 		}
-		o.uncommitted[producerOf{a.Partition, sequence.Producer}] = uncommitted{producers.After(last, sequence), o.Drafting().Slot}
+		c.producers[sequence.Producer] = uncommitted{producers.After(last, sequence), o.Drafting().Slot}
 		return true
 	case producers.Retry:
 		o.answerRetry(c, a, original)
@@ -281,7 +275,7 @@ func (o *Owner) answerRetry(c *cursor, a *Append, original int64) {
 	} else if original < c.committed.End {
 		o.Answer(a.outcome(nil))
 	} else {
-		o.AwaitSlot(o.uncommitted[producerOf{a.Partition, a.Batch.ProducerID()}].slot, a.doubtful(nil))
+		o.AwaitSlot(c.producers[a.Batch.ProducerID()].slot, a.doubtful(nil))
 	}
 }
 
@@ -342,9 +336,10 @@ func (o *Owner) refuseForGood(a *Append, err error) {
 // retireCursors forgets what a commit has made the state's business.
 func (o *Owner) retireCursors(segment *format.Segment) {
 	for _, run := range segment.Runs {
+		producers := o.cursors[run.Partition].producers
 		for _, s := range run.Sequences {
-			if producer := (producerOf{run.Partition, s.Producer}); o.uncommitted[producer].Offset == s.Offset {
-				delete(o.uncommitted, producer)
+			if producers[s.Producer].Offset == s.Offset {
+				delete(producers, s.Producer)
 			}
 		}
 	}

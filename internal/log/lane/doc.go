@@ -4,13 +4,6 @@
 // It promises that an append is acknowledged, and shown to readers, only once package chain has
 // committed its segment, and that an answer about the latest is never older than its question.
 //
-// A segment is a draft while it is being filled, and its batches for one partition are a run. A full draft is cut and waits its
-// turn, and a node decodes each header before it puts it, so nothing is written that cannot be read (journal/bounds.md).
-//
-// Each lane has a window for its uncommitted bytes, so that its puts do not share a full link and all come late. Late segments
-// are cut smaller and put side by side, since a store gives each connection only so much. Once packing is behind, appends get
-// in only as fast as packs leave (journal/overload.md).
-//
 // # Where to start
 //
 //	requests.go  what a lane is asked

@@ -40,9 +40,7 @@ func (d *draft) cut(segment *format.Segment, raisesAhead int32) []byte {
 		for _, a := range c.drafted {
 			body = append(body, a.Batch...)
 			stored := batch.Batch(body[len(body)-len(a.Batch):])
-			if stored.Place(a.Offset, leaderEpoch); stored.Positioned() {
-				stored.Settle()
-			} else if stored.LogAppendTime() {
+			if stored.Place(a.Offset, leaderEpoch); stored.LogAppendTime() {
 				stored.SetMaxTimestamp(a.AppendTime)
 			}
 			run.MaxTimestamp = max(run.MaxTimestamp, stored.MaxTimestamp())

@@ -67,13 +67,11 @@ type Owner struct {
 
 	draft   draft
 	cursors map[format.Partition]*cursor
-	// uncommitted has the producers with a batch that is not committed yet. A map in each cursor would take a kilobyte a partition.
-	uncommitted map[producerOf]uncommitted
-	raises      raises
-	clients     order.Clients
-	broken      broken
-	reuses      reuses
-	parts       parts
+	raises  raises
+	clients order.Clients
+	broken  broken
+	reuses  reuses
+	parts   parts
 	// now is the time of the present step, and arrivedAt when a partition last came to this owner.
 	now, arrivedAt time.Duration
 	gates
@@ -86,9 +84,8 @@ type Owner struct {
 
 // gates are what takes no more changes, although the committed state still has it.
 type gates struct {
-	// catalogSlots, trash and dropped run ahead of the state, by the placements not yet committed.
+	// catalogSlots and dropped run ahead of the state, by the placements not yet committed.
 	catalogSlots int64
-	trash        format.Trash
 	dropped      map[format.TopicID]bool
 	// frozen and frozenShards are about to be released.
 	frozen       map[format.Partition]bool
@@ -131,9 +128,8 @@ type Commit struct {
 func NewOwner(state *fold.State, limits Limits, now time.Duration) *Owner {
 	o := &Owner{
 		Log: *NewLog(state), limits: limits, cutAt: math.MaxInt64, cursors: map[format.Partition]*cursor{}, now: now, arrivedAt: now,
-		uncommitted: map[producerOf]uncommitted{},
-		gates:       gates{catalogSlots: state.CatalogSlots, trash: state.Trash, dropped: map[format.TopicID]bool{}},
-		backlog:     backlog{recalling: map[producerOf]*recalling{}},
+		gates:   gates{catalogSlots: state.CatalogSlots, dropped: map[format.TopicID]bool{}},
+		backlog: backlog{recalling: map[producerOf]*recalling{}},
 	}
 	o.clients = order.NewClients(orderedLane{o})
 	o.Owner = chain.NewOwner(&state.Tip, content{o}, &o.limits.Limits, now)
@@ -245,7 +241,7 @@ func (c content) Commit(segment *format.Segment, head, body []byte) {
 
 func (c content) End() {
 	o := c.o
-	o.draft, o.cursors, o.uncommitted, o.closed = draft{}, nil, nil, true
+	o.draft, o.cursors, o.closed = draft{}, nil, true
 	for _, producer := range slices.SortedFunc(maps.Keys(o.recalling), producerOf.compare) {
 		o.parked = append(o.parked, o.recalling[producer].waiting...)
 	}

@@ -45,7 +45,7 @@ func (l *Log) read(memory Memory, r *Read, recent *recentBodies, maxBytes int, a
 	if r.Err != nil || r.Offset >= r.Limit() {
 		return
 	}
-	if r.Committed && p.Parts.HasAborts() {
+	if r.Committed && len(p.Parts.Aborts) > 0 {
 		defer r.addAborts(p.Parts)
 	}
 	runs := format.RunsFrom(p.Runs, r.Offset)
@@ -59,7 +59,7 @@ func (l *Log) read(memory Memory, r *Read, recent *recentBodies, maxBytes int, a
 
 // ReadSighted is [Log.Read] for an offset that a partition has, wherever it was found.
 func ReadSighted(memory Memory, r *Read, p *fold.Sighting, maxBytes int, atLeastOne bool) {
-	if r.Committed && p.Parts.HasAborts() {
+	if r.Committed && len(p.Parts.Aborts) > 0 {
 		defer r.addAborts(p.Parts)
 	}
 	if runs := format.RunsFrom(p.Runs, r.Offset); (len(runs) == 0 || r.Offset < runs[0].Base) && r.Offset < p.Root.End() {
@@ -210,11 +210,11 @@ func (l *Log) Sight(partition format.Partition, leaderEpoch int32) (fold.Sightin
 // no danger, since no log is ever cut. Refusing it only sends a client to a new owner, and a crew keeps its clients.
 func (l *Log) serve(partition format.Partition, leaderEpoch int32) (*format.PartitionState, error) {
 	p := l.state.Held(partition)
-	if p == nil || l.closed || l.state.Trash.Has(partition.Topic) {
+	if p == nil || l.closed {
 		return nil, ErrNotOwner
 	}
 	if leaderEpoch != AnyLeaderEpoch && leaderEpoch > l.state.LeaderEpochOf(p) {
 		return nil, ErrNewLeaderEpoch
 	}
-	return p.PartitionState, nil
+	return &p.PartitionState, nil
 }

@@ -2,7 +2,6 @@ package lane
 
 import (
 	"errors"
-	"sync/atomic"
 	"time"
 
 	"driftlog/internal/batch"
@@ -36,8 +35,6 @@ var (
 	ErrNotFirst = errors.New("this batch follows none that its connection has stored: send it again")
 	// ErrTooManyParts refuses a transaction's first batch until others have ended.
 	ErrTooManyParts = errors.New("the partition or its lane has too many open transactions")
-	// ErrMisplaced refuses a positioned batch that does not begin at its partition's end. Its importer asks where that is, and goes on from there.
-	ErrMisplaced = errors.New("the imported batch does not begin at the partition's end")
 	// ErrNoMoreOffsets refuses every batch once a partition has had 2⁶² events. One may be a retry.
 	ErrNoMoreOffsets = errors.New("the partition has used all its offsets")
 	// ErrNotServed means that the store keeps failing the request for what was to be read.
@@ -96,11 +93,8 @@ type Append struct {
 	RetriesLate bool
 	// NoNewStart has the batch looked for just as far, since its client never begins again within an epoch. It changes no refusal, and is not for a transaction.
 	NoNewStart bool
-	// Lingers says that a refusal would reorder it or make it late, so a node that is leaving takes it to its owner for a while longer.
-	Lingers bool
-	// AwaitedOwner is nil unless a refusal would send its client nowhere better. Its node sets it if the batch has to wait for a lane
-	// with no owner, and then holds it for longer. A request's batches share one.
-	AwaitedOwner *atomic.Bool
+	// Reversible says that its client would reverse it with others that were refused, so a node that is leaving takes it to its owner for a while longer.
+	Reversible bool
 	// Forwarded says that another node has sent the batch, to the owner in LeaderEpoch. In a later one it is
 	// refused: that node has stopped waiting for it, and may have had later batches stored since.
 	Forwarded   bool
@@ -179,9 +173,7 @@ type Read struct {
 	Loading bool
 	// Undecided is for a read that is Loading with an End of -1. Its replica is sound, and only the owner's undecided puts may have more.
 	Undecided bool
-	// ByOwner says that the outcome is that of the lane's owner, so that no other lane's replica can change it.
-	ByOwner bool
-	Err     error
+	Err       error
 
 	// root is set by [Log.Read] if the data at Offset is only in a pack.
 	root *format.Root
@@ -192,7 +184,6 @@ type Read struct {
 // Reset forgets the outcome, but for batches that have been appended.
 func (r *Read) Reset() {
 	r.Bytes, r.Unstable, r.Aborts, r.Loading, r.Undecided, r.Err, r.root, r.parts = 0, 0, nil, false, false, nil, nil, nil
-	r.ByOwner = false
 }
 
 // Withhold takes back the outcome, batches and all, and leaves an error or none.

@@ -4,7 +4,6 @@ import (
 	"context"
 	"sync"
 
-	"driftlog/internal/admission"
 	"driftlog/internal/format"
 	"driftlog/internal/log/chain"
 	"driftlog/internal/log/fold"
@@ -125,10 +124,9 @@ func (s *SharedLog) LacksRelease() (lacks bool) {
 	return lacks
 }
 
-// Leap is [chain.Follower.Leap]. cold may be nil.
-func (s *SharedLog) Leap(ctx context.Context, client store.Client, cold chain.ColdReader) (more bool, err error) {
+// Leap is [chain.Follower.Leap].
+func (s *SharedLog) Leap(ctx context.Context, client store.Client) (more bool, err error) {
 	err = s.follow(ctx, client, func(f *chain.Follower) (err error) {
-		f.Cold = cold
 		more, err = f.Leap(ctx)
 		return err
 	})
@@ -209,8 +207,6 @@ func (b *bookmark) open() error {
 type loader struct{ shared *SharedLog }
 
 func (loader) Strip(segment *format.Segment) { fold.Strip(segment) }
-
-func (loader) Spare(ctx context.Context, bytes int64) chain.Room { return admission.Spare(ctx, bytes) }
 
 func (l loader) Load(ctx context.Context, client store.Client, lane format.LaneID, next format.Position) (chain.Fold, error) {
 	bare, err := fold.LoadBare(ctx, client, lane, next)

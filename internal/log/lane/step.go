@@ -211,7 +211,6 @@ func (s *Stepper) settle(now time.Duration) Effects {
 			plan := s.budget.Spend(s.began.Add(now), s.flushOf(r, now))
 			r.Twins, s.commitFlushAt = plan.Twins, now+plan.CommitWait
 			s.owner.Defer(now + plan.Wait)
-			s.owner.Narrow(plan.Slots)
 		} else if now < s.owner.groupsUntil {
 			r.Twins = s.budget.TwinsOfGet(s.began.Add(now))
 		}
@@ -225,7 +224,7 @@ func (s *Stepper) settle(now time.Duration) Effects {
 
 // flushOf describes a put that is about to be sent.
 func (s *Stepper) flushOf(r *chain.Request, now time.Duration) budget.Flush {
-	return budget.Flush{Bytes: len(r.Body[1]), Waiters: r.Waiters, Late: !s.window.Open() || s.window.Late()}
+	return budget.Flush{Bytes: len(r.Body[1]), Waiters: r.Waiters, Commits: now < s.owner.groupsUntil, Late: !s.window.Open() || s.window.Late()}
 }
 
 func (s *Stepper) deliverAll() {

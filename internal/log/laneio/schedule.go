@@ -41,8 +41,6 @@ const (
 	firstPackBytes, leastPackBytes = 16 << 20, chores.MovePackBytes
 	// Such a round frees nothing until it ends, and appends wait meanwhile. So it takes on only this part of the tail.
 	slowRoundDivisor = 3
-	// A new owner has acknowledged the backlog of a full lane after heirsRespite. It packs sooner if a third of the tail is unpacked.
-	heirsRespite, respiteDivisor = 3 * timing.Backlog, 3
 	// packDebtPercent of the tail may be waiting to leave in packs. It is over a pack's third, and under the half
 	// at which a round of packs, and what comes meanwhile, would fill the tail and stop all appends.
 	packDebtPercent = 45
@@ -92,7 +90,7 @@ func (l *Lane) newChores() *chores.Chores {
 }
 
 // startChores runs [chores.Chores] until the epoch ends. A new owner leaves the store to its clients' backlog before it
-// packs, expires and checkpoints what it inherited. That is short, or ends as their inheritance grows, so owners that come and go still do those.
+// packs, expires and checkpoints what it inherited. That is short, so owners that come and go still do those.
 func (l *Lane) startChores() {
 	for _, c := range []chore{
 		{"pack", timing.Backlog, l.due.pack, l.packer()},
@@ -144,9 +142,6 @@ func (l *Lane) packer() func() outcome {
 		if failure == nil && !inherited && filling < l.chores.Urgency(maxUnpackedAge, true) && !tail.WantsPack(l.ID, unpackedBytes) {
 			return outcome{wait: lookInterval}
 		}
-		if inherited && l.owesRespite(unpackedBytes) {
-			return outcome{wait: lookInterval}
-		}
 		var packs int
 		drip := l.drip(unpackedBytes, filling, size)
 		l.inTurnToPack(func() {
@@ -181,14 +176,6 @@ func (l *Lane) packer() func() outcome {
 		}
 		return outcome{wait: lookInterval}
 	}
-}
-
-// owesRespite is true of a new owner that has inherited half a pack or more. To read that back and send it would take half of its link
-// from the backlog. See journal/kestrel-through-doors.md.
-func (l *Lane) owesRespite(unpackedBytes int64) bool {
-	tail := l.config.Tail
-	roomy := max(unpackedBytes, tail.UnpackedBytes()) < tail.MaxBytes()/respiteDivisor && tail.PackBytes() == archive.PackBytes
-	return time.Since(l.began) < heirsRespite && unpackedBytes >= archive.PackBytes/2 && roomy
 }
 
 // A packSize is how many bytes to aim for in one pack.

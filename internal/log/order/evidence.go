@@ -46,10 +46,8 @@ func (h *horizon) absorb(other horizon) {
 // A trail is the batches that were taken through one node. It last began, after a lull, at beganAt and with the timestamp since.
 type trail struct {
 	horizon
-	// via is the [Sender.Via] of its last batch, whose connection was made no earlier than connectedAt.
-	node, via   format.NodeID
-	connectedAt time.Duration
-	since       int64
+	node  format.NodeID
+	since int64
 	// None reached its node after arrivedAt, or was older than greatestAge by its timestamp when it came to the owner.
 	beganAt, arrivedAt, greatestAge time.Duration
 }
@@ -58,7 +56,7 @@ type trail struct {
 func (cs *Clients) trailOf(b heldBatch) trail {
 	timestamp, began := b.FirstTimestamp, cs.Began
 	return trail{
-		horizon: horizon{FenceAfter(b.since), timestamp}, node: b.Sender.Node, via: b.Sender.Via, connectedAt: b.Sender.Connected.Sub(began), since: timestamp,
+		horizon: horizon{FenceAfter(b.since), timestamp}, node: b.Sender.Node, since: timestamp,
 		beganAt: b.since, arrivedAt: min(b.Sender.Arrived.Sub(began), b.since), greatestAge: began.Add(b.since).Sub(time.UnixMilli(timestamp)),
 	}
 }
@@ -135,12 +133,8 @@ func (e *evidence) refuses(cs *Clients, c *Past, h heldBatch) bool {
 	unproven := !e.rising && b.greatestAge.Abs() > lull // as timestamps that run backwards would be
 	return slices.ContainsFunc(e.trails, func(t trail) bool {
 		switch {
-		case Passes(connected, t.fence):
+		case t.node == b.node || Passes(connected, t.fence):
 			return false
-		case t.node == b.node:
-			// A door has led the client to another node since, and this batch was left behind. Just after a takeover it may be a namesake's backlog.
-			moved := t.via != b.via && t.connectedAt > b.arrivedAt-MaxStragglerWait
-			return moved && b.arrivedAt < t.arrivedAt-MaxStragglerWait && (c.Fence == 0 || b.beganAt >= c.Fence+MaxStragglerWait)
 		case b.arrivedAt < t.arrivedAt-StragglerWait && b.fence >= t.fence:
 			return true
 		case e.untimed:

@@ -32,12 +32,11 @@ const (
 // Bodies that are not in a pack yet are never pushed out, so packing reads nothing back. Those on their
 // way to the store have their room already. If these two kinds alone fill the Tail, appends wait.
 type Tail struct {
-	// Changed is raised when any read may give more than it did. Readers at their partitions' ends take a Watch instead.
+	// Changed is raised when a read may give more than it did.
 	Changed lane.Signal
 	// ChangedOrLoaded is also raised when part of a pack has arrived, which live readers need not hear.
 	ChangedOrLoaded lane.Signal
 
-	waiters  lane.Waiters
 	store    *driver.Driver
 	logger   *slog.Logger
 	maxBytes atomic.Int64
@@ -74,27 +73,6 @@ func New(driver *driver.Driver, maxBytes int64, logger *slog.Logger) *Tail {
 	t.Changed.Also = &t.ChangedOrLoaded
 	t.Resize(maxBytes)
 	return t
-}
-
-// Watch is taken before a read.
-func (t *Tail) Watch() lane.Watch { return t.waiters.Watch(t.Changed.Next()) }
-
-// Wake tells readers that some runs have been committed.
-func (t *Tail) Wake(runs []format.Run) {
-	t.waiters.Wake(runs)
-	t.Changed.Raise()
-}
-
-// WakeAll tells them of a change that may matter to any partition.
-func (t *Tail) WakeAll() {
-	t.waiters.WakeAll()
-	t.Changed.Raise()
-}
-
-// WakeUnowned tells them of one that cannot matter to the lanes that this node owns.
-func (t *Tail) WakeUnowned() {
-	t.waiters.WakeUnowned()
-	t.Changed.Raise()
 }
 
 // Resize changes how much the Tail may hold.
@@ -263,17 +241,7 @@ func (t *Tail) Overflowing(lane format.LaneID) bool {
 	t.mu.RLock()
 	defer t.mu.RUnlock()
 	n := t.needs[lane]
-	return t.neededBytes+t.expectedBytes > t.roomForAppends() && n != nil && t.isAboveAverage(n.bytes+n.expectedBytes)
-}
-
-// roomForAppends leaves out the third that packing holds of what earlier owners wrote, until that is all packed.
-func (t *Tail) roomForAppends() int64 {
-	for _, n := range t.needs {
-		if n.from.Epoch < n.epoch {
-			return t.maxBytes.Load() * 2 / 3
-		}
-	}
-	return t.maxBytes.Load()
+	return t.neededBytes+t.expectedBytes > t.maxBytes.Load() && n != nil && t.isAboveAverage(n.bytes+n.expectedBytes)
 }
 
 func (t *Tail) isAboveAverage(bytes int64) bool {

@@ -9,13 +9,11 @@ import (
 	"sync"
 	"time"
 
-	"driftlog/internal/admission"
 	"driftlog/internal/cluster"
 	"driftlog/internal/cluster/links"
 	"driftlog/internal/cluster/mesh"
 	"driftlog/internal/cluster/routing"
 	"driftlog/internal/format"
-	"driftlog/internal/log/fold"
 	"driftlog/internal/timing"
 )
 
@@ -118,9 +116,7 @@ func (l *Link) receive(ctx context.Context, conn net.Conn) error {
 	for r := bufio.NewReaderSize(conn, bufferBytes); ctx.Err() == nil; {
 		conn.SetReadDeadline(time.Now().Add(timing.PeerGone))
 		m, err := ReadMessage(r)
-		if err == nil && m.Kind == Image {
-			err = admission.Hold(ctx, fold.LoadCost(len(m.Head)), func() error { return l.Receiver.Take(&m) })
-		} else if err == nil {
+		if err == nil {
 			err = l.Receiver.Take(&m)
 		}
 		if err != nil {

@@ -16,8 +16,6 @@ import (
 const (
 	// holdFor is how long an append may wait to be sent. It is a little less than a request waits for its outcome.
 	holdFor = 3 * time.Second
-	// holdPatientFor is the same for one that has [lane.Append.AwaitedOwner].
-	holdPatientFor = holdFor + timing.Patience - timing.Request
 )
 
 // A Core is one node's unanswered appends, as a pure state machine. What should follow from its
@@ -182,7 +180,7 @@ func (c *Core) Observe(routes Routes, now time.Duration) {
 // Tick does what has come due.
 func (c *Core) Tick() {
 	c.tickPeers()
-	c.eachQueue(c.refuseOverdue)
+	c.eachQueue(func(q *queue) { c.refuseWaiting(q, c.now-holdFor) })
 }
 
 // Returned takes an entry that a local lane has answered.
@@ -334,29 +332,9 @@ func (c *Core) refuseWaiting(q *queue, arrivedBy time.Duration) {
 	}
 }
 
-// refuseOverdue refuses the entries that have waited for as long as they may.
-func (c *Core) refuseOverdue(q *queue) {
-	c.refuseWaiting(q, c.now-holdPatientFor)
-	if q.waiting == 0 {
-		return
-	}
-	var next *Entry
-	ownerless := q.named.Owner == nil && !q.named.Placeless
-	for e := q.firstWaiting(); e != nil && (ownerless || e.arrivedAt <= c.now-holdFor); e = next {
-		next = e.next
-		switch awaited := e.client.AwaitedOwner; {
-		case e.out, awaited != nil && awaited.Load():
-		case awaited != nil && ownerless:
-			awaited.Store(true)
-		case e.arrivedAt <= c.now-holdFor:
-			c.refuse(e)
-		}
-	}
-}
-
 // passes reports whether an entry may be held, and passed to another node.
 func (c *Core) passes(e *Entry) bool {
-	return c.forwards || c.lingers && e.client.Lingers
+	return c.forwards || c.lingers && e.client.Reversible
 }
 
 // refuseUnpassed refuses the entries that wait, and could be taken only here.

@@ -5,7 +5,7 @@ import (
 	"time"
 )
 
-// Lingering is a stopping node's time for each append that [lane.Append.Lingers].
+// Lingering is a stopping node's time for the appends that are [lane.Append.Reversible].
 type Lingering struct {
 	// Now is the node's clock.
 	Now func() time.Duration

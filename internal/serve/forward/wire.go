@@ -48,8 +48,8 @@ func flagsOf(a *lane.Append) [6]*bool {
 	return [...]*bool{&a.Repeated, &a.RetriesLate, &a.Insisted, &a.OnlyRetry, fifth, sixth}
 }
 
-func senderFlagsOf(s *lane.Sender) [6]*bool {
-	return [...]*bool{&s.Spared, &s.Numbered, &s.Fragile, &s.Shared, &s.Unacked, &s.AtDoor}
+func senderFlagsOf(s *lane.Sender) [5]*bool {
+	return [...]*bool{&s.Spared, &s.Numbered, &s.Fragile, &s.Shared, &s.Unacked}
 }
 
 const sweptTicket ticket = math.MaxInt64
@@ -182,9 +182,7 @@ func (i *Inlet) cutRequest(b []byte, r *request) (rest []byte, whole bool) {
 		for bit, flag := range senderFlagsOf(&r.Sender) {
 			*flag = rest[40]&(1<<bit) != 0
 		}
-		if rest = rest[senderBytes:]; r.Sender.AtDoor {
-			r.Sender.PlaceAtDoor(r.Sender.Number)
-		}
+		rest = rest[senderBytes:]
 	} else if flags&transactionFlag != 0 {
 		end := transactionBytes + int(wire.Uint16(rest[8:]))
 		if end > len(rest) {

@@ -71,7 +71,6 @@ func (o *Owner) Own(ctx context.Context, state *fold.State) {
 	o.Cluster.Update(func(c *cluster.Core) { c.Own(l.ID, holdings) })
 	l.Place(o.Metadata.Catalog.Snapshot())
 	l.Start()
-	o.Lanes.Tail.WakeUnowned() // its readers need wait for its replica no longer
 
 	running := ctx
 	ctx, cancel := context.WithCancel(ctx)

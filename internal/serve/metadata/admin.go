@@ -7,7 +7,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"driftlog/internal/audit"
 	"driftlog/internal/auth"
 	"driftlog/internal/catalog"
 	"driftlog/internal/cluster"
@@ -29,7 +28,6 @@ const (
 type Admin struct {
 	Catalog *catalog.Catalog
 	Cluster *cluster.Cluster
-	Clock   Clock
 	Logger  *slog.Logger
 
 	stuckLanes atomic.Value // of that type
@@ -100,12 +98,16 @@ func (a *Admin) ConfigureTopic(ctx context.Context, id format.TopicID, edit func
 	return a.change(ctx, catalog.Configure(id, edit), dryRun)
 }
 
+func (a *Admin) DeleteTopic(ctx context.Context, id format.TopicID) error {
+	return a.change(ctx, catalog.Delete(id), false)
+}
+
 func (a *Admin) ConfigureCluster(ctx context.Context, edit func(map[string]string), dryRun bool) error {
 	return a.change(ctx, catalog.ConfigureCluster(edit), dryRun)
 }
 
 func (a *Admin) change(ctx context.Context, plan catalog.Plan, dryRun bool) error {
-	if plan = catalog.MadeBy(audit.ActorOf(ctx), plan); dryRun {
+	if dryRun {
 		return a.Catalog.Check(ctx, plan)
 	}
 	err := a.Catalog.Change(ctx, plan)

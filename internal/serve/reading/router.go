@@ -52,10 +52,10 @@ func (rt *Router) Owner(p format.Partition) *laneio.Lane {
 	return nil
 }
 
-// Read serves what is live before what is only in packs. The watch says when another call may give more.
-func (rt *Router) Read(ctx context.Context, reads []lane.Read, maxBytes int) lane.Watch {
+// Read serves what is live before what is only in packs. The channel is closed when another call may give more.
+func (rt *Router) Read(ctx context.Context, reads []lane.Read, maxBytes int) <-chan struct{} {
 	rt.Activity.Note()
-	watch, changedOrLoaded := rt.Lanes.Tail.Watch(), rt.Lanes.Tail.ChangedOrLoaded.Next()
+	changed, changedOrLoaded := rt.Lanes.Tail.Changed.Next(), rt.Lanes.Tail.ChangedOrLoaded.Next()
 	rt.readLive(ctx, reads, maxBytes)
 	cold := map[format.LaneID][]*lane.Read{}
 	for i := range reads {
@@ -65,10 +65,10 @@ func (rt *Router) Read(ctx context.Context, reads []lane.Read, maxBytes int) lan
 		}
 	}
 	if len(cold) == 0 {
-		return watch
+		return changed
 	}
 	shareRoom(reads, cold, maxBytes, rt.readCold)
-	return lane.Watch{Changed: changedOrLoaded}
+	return changedOrLoaded
 }
 
 func (rt *Router) readCold(id format.LaneID, reads []*lane.Read, maxBytes int, atLeastOne bool) (bytes int) {
@@ -119,8 +119,6 @@ func (rt *Router) readLive(ctx context.Context, reads []lane.Read, maxBytes int)
 			}
 			if r.Err == lane.ErrOutOfRange || from.owned != nil && (byOwner || nothingMore(r)) && needsConfirming(l, r, now, wokeAt) {
 				doubted[from] = append(doubted[from], r)
-			} else {
-				r.ByOwner = byOwner && !from.traced
 			}
 		}
 		reads = reads[count:]
@@ -162,6 +160,44 @@ func (rt *Router) firstLane(p format.Partition) (_ format.LaneID, exists bool) {
 		return topic.Lanes[p.Index], true
 	}
 	return noLane, false
+}
+
+// Lookup goes to the store for a partition that has no owner, even if its lane is this node's, which can confirm nothing if its puts hang.
+func (rt *Router) Lookup(ctx context.Context, lookups []lane.Lookup) {
+	shares, view, owned := map[source][]*lane.Lookup{}, rt.View(), rt.Owned()
+	for i := range lookups {
+		q := &lookups[i]
+		place, known := view.Partition(q.Partition)
+		if known && rt.Finder(place.Lane).LookBack(q) {
+			continue
+		}
+		from := source{lane: place.Lane, owned: owned[place.Lane]}
+		if first, exists := rt.firstLane(q.Partition); exists {
+			if id, unowned := view.Unowned(q.Partition, first); unowned {
+				from = source{lane: id, traced: true}
+			}
+		}
+		if from.traced || known && (from.owned != nil || replica.Follows(view)) {
+			shares[from] = append(shares[from], q)
+		} else {
+			q.Err = lane.ErrNotOwner
+		}
+	}
+	sideBySide(ctx, rt.Stacks, shares, func(from source, share []*lane.Lookup) {
+		switch {
+		case from.owned != nil:
+			lane.LookUp(ctx, rt.Replicas.Backed(from.owned), rt.Lanes.Stored(), share)
+		case from.traced:
+			rt.Replicas.Traced(ctx, from.lane).LookUp(ctx, rt.Lanes.Stored(), share)
+			for _, q := range share {
+				if q.Err != nil {
+					q.Err = lane.ErrNotOwner // only an owner can say that an object is damaged, and not collected
+				}
+			}
+		default:
+			rt.Replicas.Confirmed(ctx, from.lane).LookUp(ctx, rt.Lanes.Stored(), share)
+		}
+	})
 }
 
 // stackBytes is what a goroutine takes while it waits for a lane's confirmation, with its timer.

@@ -63,17 +63,14 @@ var errZombie = errors.New("the lane is in a later epoch than its feed")
 // Take takes the feed's next message. After an error that feed must not be used.
 func (r *Replica) Take(m *feed.Message) (err error) {
 	now, changed := r.set.shell.Now(), true
-	var runs []format.Run
 	switch m.Kind {
 	case feed.Image:
 		err = r.takeImage(m.Head)
 	case feed.Segment:
-		runs, changed, err = r.takeSegment(now, m)
+		changed, err = r.takeSegment(now, m)
 	}
 	if changed && m.Kind <= feed.Segment {
-		r.set.shell.Changed(r.Lane)
-	} else if len(runs) > 0 {
-		r.set.shell.Grew(runs)
+		r.set.shell.Changed()
 	}
 	latency := r.set.shell.StoreLatency()
 	r.change(func() {
@@ -91,7 +88,7 @@ func (r *Replica) Take(m *feed.Message) (err error) {
 	})
 	if m.Kind > feed.Segment {
 		if r.driver.Answered(); changed {
-			r.set.shell.Changed(r.Lane)
+			r.set.shell.Changed()
 			r.set.shell.Tend()
 		}
 	}
@@ -124,24 +121,22 @@ func (r *Replica) takeImage(lent []byte) error {
 	if err == nil {
 		epoch := bare.Next.Epoch
 		r.log.Offer(bare)
-		r.reachedEnd.Store(true)
 		r.change(func() { r.feed.epoch = epoch })
 	}
 	return err
 }
 
-// takeSegment returns what it adds to the log, and whether it changes more than that.
-func (r *Replica) takeSegment(now time.Duration, m *feed.Message) (runs []format.Run, changed bool, err error) {
+func (r *Replica) takeSegment(now time.Duration, m *feed.Message) (changed bool, err error) {
 	segment, err := format.DecodeSegment(m.Head)
 	if err != nil {
-		return nil, false, err
+		return false, err
 	}
 	load := fold.Load{Segment: format.LaneSlot{Lane: r.Lane, At: segment.At}, Class: store.Live}
 	for i := range segment.Runs {
 		load.Bytes += int64(segment.Runs[i].Bytes)
 	}
 	if len(m.Body) > 0 && int64(len(m.Body)) != load.Bytes {
-		return nil, false, format.Damaged("a body of %d bytes for runs of %d", len(m.Body), load.Bytes)
+		return false, format.Damaged("a body of %d bytes for runs of %d", len(m.Body), load.Bytes)
 	}
 	// The body comes first, or a reader might send to the store for it.
 	if len(m.Body) > 0 {
@@ -151,5 +146,5 @@ func (r *Replica) takeSegment(now time.Duration, m *feed.Message) (runs []format
 	}
 	fold.Strip(segment)
 	err = r.log.Fold(segment)
-	return segment.Runs, err != nil || fold.ChangesHoldings(segment), err
+	return err != nil || len(segment.Runs) > 0 || fold.ChangesHoldings(segment), err
 }

@@ -64,8 +64,7 @@ func (g rigged) SetFed(_ format.LaneID, fed bool) { g.fed = fed }
 func (g rigged) Drive(*Replica) Driver            { return g }
 func (g rigged) Look(look Look)                   { g.looks = append(g.looks, look) }
 func (rigged) StoreLatency() time.Duration        { return 150 * ms }
-func (rigged) Changed(format.LaneID)              {}
-func (rigged) Grew([]format.Run)                  {}
+func (rigged) Changed()                           {}
 func (rigged) Tend()                              {}
 func (rigged) Follow(bool)                        {}
 func (rigged) Interrupt()                         {}

@@ -8,7 +8,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
-	"driftlog/internal/admission"
 	"driftlog/internal/cluster"
 	"driftlog/internal/cluster/routing"
 	"driftlog/internal/format"
@@ -33,9 +32,6 @@ type Config struct {
 	Owned func(format.LaneID) *laneio.Lane
 	// MaxLeaps may run at once. Half of them stay free for readers.
 	MaxLeaps int
-	// Loads is charged while a lane's state is decoded. It may be nil.
-	Loads    *admission.Account
-	Room     Room
 	Feeds    *feed.Metrics
 	Registry prometheus.Registerer
 }
@@ -46,7 +42,6 @@ type Replicas struct {
 	config Config
 	wake   chan struct{}
 	leaps  chan struct{} // a semaphore
-	turns  turns
 	looks  prometheus.Counter
 	fed    prometheus.Gauge
 	// ctx ends with Run.
@@ -57,8 +52,7 @@ type Replicas struct {
 func New(config Config) *Replicas {
 	rs := &Replicas{config: config, wake: make(chan struct{}, 1), leaps: make(chan struct{}, config.MaxLeaps)}
 	rs.Set = NewSet(shell{rs}, config.Lanes.Tail, max(1, config.MaxLeaps/2))
-	rs.Room = config.Room
-	rs.ctx, rs.stop = context.WithCancel(admission.WithAccount(context.Background(), config.Loads))
+	rs.ctx, rs.stop = context.WithCancel(context.Background())
 	with := promauto.With(config.Registry)
 	rs.looks = with.NewCounter(prometheus.CounterOpts{
 		Name: "driftlog_mirror_looks_total", Help: "Looks at a lane in the store, for readers whose feed is late or missing, or while its checkpoints fail.",
@@ -136,20 +130,10 @@ func (s shell) View() *routing.View { return s.rs.config.Cluster.View() }
 
 // StoreLatency leaves out puts. Slow ones must not pass for usual, since they may land long before their owner hears of it.
 func (s shell) StoreLatency() time.Duration { return s.rs.config.Lanes.Store.Health().ReadLatency }
-func (s shell) Grew(runs []format.Run)      { s.rs.config.Lanes.Tail.Wake(runs) }
+func (s shell) Changed()                    { s.rs.config.Lanes.Tail.Changed.Raise() }
 func (s shell) Tend()                       { ring(s.rs.wake) }
 
-// Changed may mean that a replica has come ahead of the lane's owner here, and must serve its readers.
-func (s shell) Changed(id format.LaneID) {
-	if tail := s.rs.config.Lanes.Tail; s.rs.config.Owned(id) != nil {
-		tail.WakeAll()
-	} else {
-		tail.WakeUnowned()
-	}
-}
-
 func (s shell) Drive(r *Replica) Driver {
-	r.cold = &coldRead{Replicas: s.rs, lane: r.Lane}
 	return &liveDriver{Replicas: s.rs, replica: r, askNow: make(chan struct{}, 1)}
 }
 

@@ -105,15 +105,13 @@ func (r *Replica) Look(ctx context.Context, client store.Client, look Look) erro
 		look.Leap = false // it lacks only its own puts
 	})
 	more, err := false, error(nil)
-	if !r.set.reserve(r) {
-		err = ErrNoRoom
-	} else if look.Leap {
-		more, err = r.log.Leap(ctx, client, r.cold)
-		shell.Changed(r.Lane)
+	if look.Leap {
+		more, err = r.log.Leap(ctx, client)
+		shell.Changed()
 	}
 	began, ticket := shell.Now(), int64(0)
 	if r.change(func() { ticket = r.ticket }); err == nil && !more {
-		err = r.log.Confirm(ctx, client, look.Slots, func() { shell.Changed(r.Lane) })
+		err = r.log.Confirm(ctx, client, look.Slots, shell.Changed)
 	}
 	r.change(func() {
 		l := &r.looks
@@ -131,7 +129,7 @@ func (r *Replica) Look(ctx context.Context, client store.Client, look Look) erro
 		}
 	})
 	r.driver.Answered()
-	shell.Changed(r.Lane)
+	shell.Changed()
 	r.consider()
 	return err
 }

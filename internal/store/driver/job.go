@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -13,11 +14,9 @@ import (
 )
 
 const (
-	// A request has at most this many attempts under way, beside the twins that left with its first. To make room for another, the second
+	// A request has at most this many attempts under way. To make room for another, the second
 	// oldest is dropped: the oldest stays, in case the store is merely slow.
 	maxAttempts = 4
-	// urgentTwins take a round trip from 90 ms to 55 at the median, on a store of 30 to 150 ms.
-	urgentTwins = 2
 	// Even the oldest is dropped in the end.
 	maxAttemptAge         = 2 * time.Minute
 	slowestBytesPerSecond = 100e3
@@ -52,9 +51,6 @@ type job struct {
 	// tap is for its first attempt. It may be nil.
 	tap     *tap
 	winners winners
-	// room is how many attempts it may have beyond maxAttempts.
-	room   int
-	digest remote.Digest
 	// firstSent is set once resent[needed] is.
 	firstSent instant
 
@@ -63,7 +59,6 @@ type job struct {
 	awaited  *attempt
 	retryAt  instant
 	failures int
-	refused  bool // the last of those was a 503
 	resent   [reasons]int
 	// lastErr and the copy of the Call's keys are changed only with the Driver's lock held, since others read them.
 	lastErr error
@@ -74,17 +69,17 @@ type job struct {
 }
 
 type attempt struct {
-	kind       store.Attempt
-	step       int
-	op         store.Op
-	size       int64
-	sent       instant
-	previous   instant
-	tap        *tap
-	ended      context.Context // done once it is answered or cancelled
-	cancel     context.CancelFunc
-	answer     store.Answer
-	answeredAt instant
+	kind     store.Attempt
+	step     int
+	op       store.Op
+	size     int64
+	sent     instant
+	previous instant
+	tap      *tap
+	ended    context.Context // done once it is answered or cancelled
+	cancel   context.CancelFunc
+	answer   store.Answer
+	outrunAt instant // guarded by the Driver's lock
 	// movedAt is when its motion was last seen.
 	motion  remote.Motion
 	movedAt instant
@@ -134,9 +129,6 @@ func (f *job) run(ctx context.Context) store.Result {
 		select {
 		case a := <-f.answers:
 			if result, decided := f.observe(a); decided {
-				if result.Won && f.call.Class == store.Flush {
-					f.driver.locked(func(instant) { f.driver.puts.Won(f.call.Twins, a.answeredAt-f.firstSent) })
-				}
 				f.letLinger()
 				return result
 			}
@@ -208,36 +200,13 @@ func (f *job) sendNext() time.Duration {
 		})
 	default:
 		f.send(now, needed)
-		for range f.twinsAtOnce() {
-			f.launch(now, f.call.Next(), atOnce)
+		if f.resent[needed] == 1 {
+			for range f.call.Twins {
+				f.launch(now, f.call.Next(), twin)
+			}
 		}
 	}
 	return f.step()
-}
-
-// twinsAtOnce is for the attempt that has just been sent.
-func (f *job) twinsAtOnce() (twins int) {
-	first := f.resent[needed] == 1
-	if first {
-		twins = f.call.Twins
-	}
-	if d := f.driver; f.call.Urgent && (first || f.resent[needed] == 2 && f.call.Next() == store.ReadBack) {
-		d.locked(func(now instant) {
-			worthwhile := d.smallLatency.high > store.Late.AtLeast
-			if worthwhile && d.resender.policy.AtOnce() && now >= d.resender.twinsFrom && !d.ration.holds(now) {
-				twins = urgentTwins
-			}
-		})
-	}
-	if f.call.Rank == store.Takeover {
-		f.driver.locked(func(now instant) {
-			if f.presses(now) {
-				twins = urgentTwins
-			}
-		})
-	}
-	f.room += twins
-	return twins
 }
 
 // resend does not queue for a turn, since the first attempt had one, but it is charged for it.
@@ -309,12 +278,11 @@ func (f *job) launch(now instant, kind store.Attempt, why reason) *attempt {
 		f.driver.metrics.twins.WithLabelValues(r.Op.String(), r.Class.String(), why.String()).Inc()
 	}
 	// Not the caller's context, which usually ends with the decision: see letLinger.
-	ctx, cancel := context.WithCancel(remote.WithDigest(context.Background(), &f.digest))
+	ctx, cancel := context.WithCancel(context.Background())
 	a := &attempt{kind: kind, step: f.call.Step(), op: r.Op, size: r.Size(), sent: now, ended: ctx, cancel: cancel}
 	a.tap, f.tap = f.tap, nil
 	f.attempts = append(f.attempts, a)
 	go func() {
-		growStack(0)
 		a.answer = f.driver.exchange(remote.WithMotion(withTap(ctx, a.tap), &a.motion), r, a)
 		cancel()
 		if f.winners.note(asked, kind, a.answer) && f.driver.wonTwice != nil {
@@ -329,7 +297,7 @@ func (f *job) launch(now instant, kind store.Attempt, why reason) *attempt {
 }
 
 func (f *job) makeRoom(now instant) {
-	if len(f.attempts) < maxAttempts+f.room {
+	if len(f.attempts) < maxAttempts {
 		return
 	}
 	dropped := f.attempts[1]
@@ -362,7 +330,7 @@ func (f *job) observe(a *attempt) (store.Result, bool) {
 	case next == store.ReadBack && wanted == store.Send:
 		f.awaited, f.retryAt = nil, 0
 	case a == f.awaited || next != wanted:
-		f.awaited, f.retryAt = nil, f.driver.now()+f.backoff(a)
+		f.awaited, f.retryAt = nil, f.driver.now()+backoff(f.failures)
 		f.failures++
 	}
 	return store.Result{}, false
@@ -377,12 +345,24 @@ func (f *job) takeNextStep() {
 	})
 }
 
+// backoff is the wait after a failure that had so many before it.
+func backoff(failures int) time.Duration {
+	if failures == 0 {
+		return 0
+	}
+	longest := MaxBackoff >> max(maxDoublings-failures, 0)
+	return longest/2 + rand.N(longest/2)
+}
+
 // letLinger leaves the attempts that lost to finish by themselves, if there is room for them.
 func (f *job) letLinger() {
 	d := f.driver
 	for _, a := range f.attempts {
 		charge, room := max(a.size, 0)+connectionBytes, false
-		d.locked(func(instant) {
+		d.locked(func(now instant) {
+			if a.sent == f.firstSent {
+				a.outrunAt = now
+			}
 			if room = d.lingeringBytes+charge <= maxLingeringBytes; room {
 				d.lingeringBytes += charge
 			}

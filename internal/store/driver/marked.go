@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"regexp"
-	"strings"
 
 	"driftlog/internal/format"
 	"driftlog/internal/store"
@@ -28,7 +27,7 @@ var keyInText = regexp.MustCompile(`\b[a-z][a-z/-]*/[0-9][0-9a-f/-]*(\.[0-9a-f]{
 // StoredKeysIn gives each key in a message its stored form, by which an operator can find the object.
 func StoredKeysIn(text string, mark format.Mark) string {
 	return keyInText.ReplaceAllStringFunc(text, func(key string) string {
-		if _, has := format.CutMark(key); has != "" || mark.Recovered() && strings.Contains(text, mark.Stored(key)) {
+		if _, has := format.CutMark(key); has != "" {
 			return key
 		}
 		return mark.Stored(key)

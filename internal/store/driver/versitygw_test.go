@@ -6,7 +6,7 @@ import (
 	"testing"
 
 	"driftlog/internal/store/driver"
-	"driftlog/internal/store/remote"
+	"driftlog/internal/store/s3"
 	"driftlog/test/versitygw"
 )
 
@@ -32,7 +32,7 @@ func TestVersitygwExplainsWrongSettings(t *testing.T) {
 func TestVersitygwChecksBodies(t *testing.T) {
 	b := open(t, "s3://"+versitygw.Bucket, versitygw.Start(t))
 	must(t, driver.Prove(t.Context(), b))
-	if !b.(remote.Checker).ChecksBodies() {
+	if !b.(s3.Checker).ChecksBodies() {
 		t.Error("it stores a body that does not match its checksum")
 	}
 }

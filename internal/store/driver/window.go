@@ -5,8 +5,6 @@ import (
 	"math"
 	"slices"
 	"time"
-
-	"driftlog/internal/store"
 )
 
 // The figures behind these are in journal/catching-up-on-a-full-network.md.
@@ -21,7 +19,7 @@ const (
 	// Flushes are judged in rounds, by the latency that three in four of a round keep to. A tail
 	// of slow requests hardly moves that, and a queue moves it at once.
 	roundLength = 16
-	// A round is late at this percentage of the usual, but never within the floor of [store.Late].
+	// A round is late at this percentage of the usual, but never within minLate of it.
 	lateRoundPercent = 130
 	// The usual is taken over usualRounds. Until there have been firstRounds, any round counts.
 	firstRounds, usualRounds = 6, 64
@@ -104,5 +102,5 @@ func (w *window) judge(latency time.Duration) {
 }
 
 func lateAfter(usual time.Duration) time.Duration {
-	return max(usual*lateRoundPercent/100, usual+store.Late.AtLeast)
+	return max(usual*lateRoundPercent/100, usual+minLate)
 }

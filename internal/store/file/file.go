@@ -38,14 +38,12 @@ const (
 // until then: whoever meets a file with a second link syncs the directories itself before it
 // answers. Nobody ever learns of an object that a power cut could take back.
 type bucket struct {
-	root string
-	// witness is in the root for as long as that is there.
-	witness string
-	calls   chan struct{} // a semaphore of maxFileCalls
+	root  string
+	calls chan struct{} // a semaphore of maxFileCalls
 }
 
 func newBucket(dir string) *bucket {
-	return &bucket{root: filepath.Clean(dir), witness: draftsDir, calls: make(chan struct{}, maxFileCalls)}
+	return &bucket{root: filepath.Clean(dir), calls: make(chan struct{}, maxFileCalls)}
 }
 
 // enter waits until another call may be under way. If it returns nil, leave must follow.
@@ -76,15 +74,10 @@ func Open(dir string) (store.Bucket, error) {
 
 // OpenExisting refuses a folder that is not there, and leaves one that is as it was found.
 func OpenExisting(dir string) (store.Bucket, error) {
-	entries, err := os.ReadDir(dir)
-	if err != nil {
+	if _, err := os.ReadDir(dir); err != nil {
 		return nil, store.Misconfigured("%v: check the path in --store", err)
 	}
-	b := newBucket(dir)
-	if b.checkRoot() != nil && len(entries) > 0 { // a copy that was made object by object has no drafts
-		b.witness = entries[0].Name()
-	}
-	return b, nil
+	return newBucket(dir), nil
 }
 
 // removeStaleDrafts only frees space, so it ignores errors.
@@ -186,7 +179,7 @@ func (b *bucket) settle(key string, info fs.FileInfo) error {
 
 // checkRoot keeps a directory that was removed or unmounted from looking like an empty bucket.
 func (b *bucket) checkRoot() error {
-	if _, err := os.Stat(b.path(b.witness)); err != nil {
+	if _, err := os.Stat(b.path(draftsDir)); err != nil {
 		return fmt.Errorf("the store's directory is gone: %w", err)
 	}
 	return nil

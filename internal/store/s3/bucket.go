@@ -5,6 +5,7 @@ package s3
 import (
 	"context"
 	"fmt"
+	"io"
 	"log/slog"
 	"net/http"
 	"slices"
@@ -21,9 +22,13 @@ import (
 	smithyhttp "github.com/aws/smithy-go/transport/http"
 	"github.com/prometheus/client_golang/prometheus"
 
+	"driftlog/internal/format"
 	"driftlog/internal/store"
 	"driftlog/internal/store/remote"
 )
+
+// maxGetBytes bounds what a Content-Length can make us allocate.
+const maxGetBytes = format.MaxObjectBytes
 
 var ifAbsent = aws.String("*")
 
@@ -34,7 +39,6 @@ type Bucket struct {
 	renewer   *renewer // nil if requests are not signed
 	name      string
 	prefix    string
-	kmsKey    string
 	expiry    *expiryWatch
 	// These are what the proof has found out.
 	refusedChecksum, tookChecksum, checksBodies atomic.Bool
@@ -44,10 +48,8 @@ type Bucket struct {
 type Options struct {
 	// Endpoint replaces Amazon's, and implies path-style requests.
 	Endpoint string
-	// KMSKey has every put ask for SSE-KMS with that key. Without it, the bucket's default applies.
-	KMSKey  string
-	Logger  *slog.Logger
-	Metrics prometheus.Registerer
+	Logger   *slog.Logger
+	Metrics  prometheus.Registerer
 }
 
 // Open sends unsigned requests only to an endpoint for which no source of credentials is set up.
@@ -62,7 +64,7 @@ func Open(ctx context.Context, name, prefix string, opts Options) (store.Bucket,
 	if err != nil {
 		return nil, store.Misconfigured("%v: check the AWS_ variables and ~/.aws/config", err)
 	}
-	b := &Bucket{transport: remote.NewTransport(tlsSettings(cfg), opts.Logger), name: name, prefix: prefix, kmsKey: opts.KMSKey, expiry: newExpiryWatch(opts)}
+	b := &Bucket{transport: remote.NewTransport(tlsSettings(cfg), opts.Logger), name: name, prefix: prefix, expiry: newExpiryWatch(opts)}
 
 	ctx, cancel := context.WithTimeout(ctx, chain.firstTimeout(cfg))
 	defer cancel()
@@ -98,43 +100,30 @@ func Open(ctx context.Context, name, prefix string, opts Options) (store.Bucket,
 func (b *Bucket) key(key string) *string { return aws.String(b.prefix + key) }
 
 func (b *Bucket) Put(ctx context.Context, key string, body [][]byte) error {
-	return b.explain(b.put(ctx, key, body, nil, b.checksumOf(ctx, body)))
+	return b.explain(b.put(ctx, key, body, nil, b.checksumOf(body)))
 }
 
 func (b *Bucket) PutIfAbsent(ctx context.Context, key string, body [][]byte) error {
-	return b.explain(b.put(ctx, key, body, ifAbsent, b.checksumOf(ctx, body)))
+	return b.explain(b.put(ctx, key, body, ifAbsent, b.checksumOf(body)))
 }
 
+// put hands the body to the transport, past the SDK, which would hash it and hide its parts.
 func (b *Bucket) put(ctx context.Context, key string, body [][]byte, ifNoneMatch, checksum *string) error {
-	_, err := b.putUnder(ctx, b.kmsKey, key, body, ifNoneMatch, checksum)
-	return err
-}
-
-// putUnder hands the body to the transport, past the SDK, which would hash it and hide its parts.
-func (b *Bucket) putUnder(ctx context.Context, kmsKey, key string, body [][]byte, ifNoneMatch, checksum *string) (Encryption, error) {
-	in := &s3.PutObjectInput{
+	out, err := b.api.PutObject(remote.WithBody(ctx, body), &s3.PutObjectInput{
 		Bucket:         &b.name,
 		Key:            b.key(key),
 		ContentLength:  aws.Int64(store.BodyBytes(body)),
 		IfNoneMatch:    ifNoneMatch,
 		ChecksumCRC32C: checksum,
+	}, s3.WithAPIOptions(v4.SwapComputePayloadSHA256ForUnsignedPayloadMiddleware))
+	if err == nil {
+		b.expiry.note(key, out.Expiration)
 	}
-	askForKMS(in, kmsKey)
-	out, err := b.api.PutObject(remote.WithBody(ctx, body), in, s3.WithAPIOptions(v4.SwapComputePayloadSHA256ForUnsignedPayloadMiddleware))
-	if err != nil {
-		return Encryption{}, err
-	}
-	b.expiry.note(key, out.Expiration)
-	return encryptionOf(out), nil
+	return err
 }
 
 func (b *Bucket) Get(ctx context.Context, key string, r store.Range) ([]byte, error) {
-	return b.get(ctx, key, nil, r)
-}
-
-// get reads the current version if it is given none.
-func (b *Bucket) get(ctx context.Context, key string, version *string, r store.Range) ([]byte, error) {
-	out, err := b.api.GetObject(ctx, &s3.GetObjectInput{Bucket: &b.name, Key: b.key(key), VersionId: version, Range: remote.RangeHeader(r)})
+	out, err := b.api.GetObject(ctx, &s3.GetObjectInput{Bucket: &b.name, Key: b.key(key), Range: rangeHeader(r)})
 	if httpStatus(err) == http.StatusRequestedRangeNotSatisfiable && errorCode(err) == "InvalidRange" {
 		return nil, nil
 	}
@@ -142,7 +131,7 @@ func (b *Bucket) get(ctx context.Context, key string, version *string, r store.R
 		return nil, b.explain(err)
 	}
 	defer out.Body.Close()
-	data, err := remote.ReadBody(out.Body, out.ContentLength)
+	data, err := readBody(out.Body, out.ContentLength)
 	if err != nil {
 		return nil, fmt.Errorf("reading %s: %w", key, err)
 	}
@@ -151,6 +140,28 @@ func (b *Bucket) get(ctx context.Context, key string, version *string, r store.R
 		data = data[start:end]
 	}
 	return data, nil
+}
+
+func rangeHeader(r store.Range) *string {
+	switch {
+	case r == store.Range{}:
+		return nil
+	case r.Length == 0:
+		return aws.String(fmt.Sprintf("bytes=%d-", r.Offset))
+	}
+	return aws.String(fmt.Sprintf("bytes=%d-%d", r.Offset, r.Offset+r.Length-1))
+}
+
+func readBody(body io.Reader, length *int64) ([]byte, error) {
+	if length == nil || *length < 0 {
+		return io.ReadAll(http.MaxBytesReader(nil, io.NopCloser(body), maxGetBytes))
+	}
+	if *length > maxGetBytes {
+		return nil, format.Within("the object", int(*length), maxGetBytes)
+	}
+	data := make([]byte, *length)
+	_, err := io.ReadFull(body, data)
+	return data, err
 }
 
 // List asks for one page.

@@ -10,7 +10,7 @@ import (
 
 // RecommendedOptions are the short timeouts with which failovers are measured. A lane is taken over in about a second, but a
 // stock client that no other node can nudge waits 20 s for a silent one. They make an overload worse, so users
-// are no longer advised to set them: see test/chaos/README.md.
+// are no longer advised to set them: see docs/failover.md.
 func RecommendedOptions() []kgo.Opt {
 	return []kgo.Opt{
 		// A produce request is given up after the sum of these two; most others after the overhead.

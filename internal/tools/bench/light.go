@@ -26,7 +26,6 @@ func dialerOf(client *kgo.Client) dialer { return client.OptValue(kgo.Dialer).(d
 type swarm struct {
 	Light
 	topic       string
-	compression string
 	partitions  int32
 	partitioner kgo.TopicPartitioner
 	seeds       []string
@@ -47,7 +46,7 @@ func newSwarm(w Workload, topic string, seeds []string, model *kgo.Client, count
 	duration := func(option any) time.Duration { return model.OptValue(option).(time.Duration) }
 	software := model.OptValues(kgo.SoftwareNameAndVersion)
 	s := &swarm{
-		Light: w.Light, compression: w.Compression, topic: topic, partitions: w.Partitions, partitioner: kgo.StickyKeyPartitioner(nil).ForTopic(topic), seeds: seeds, counts: counts,
+		Light: w.Light, topic: topic, partitions: w.Partitions, partitioner: kgo.StickyKeyPartitioner(nil).ForTopic(topic), seeds: seeds, counts: counts,
 		model: model, software: software[0].(string), softwareVersion: software[1].(string), dialer: dialerOf(model),
 		backoff: model.OptValue(kgo.RetryBackoffFn).(func(int) time.Duration), retriesEOF: model.OptValue(kgo.AlwaysRetryEOF).(bool),
 		brokerTimeout: duration(kgo.ProduceRequestTimeout), lookupTimeout: duration(kgo.RequestTimeoutOverhead),
@@ -225,9 +224,8 @@ func (p *lightProducer) encode(record *kgo.Record) []byte {
 	batch := kmsg.RecordBatch{
 		PartitionLeaderEpoch: -1, Magic: 2, FirstTimestamp: now, MaxTimestamp: now,
 		ProducerID: p.id, ProducerEpoch: p.epoch, FirstSequence: p.sequences[record.Partition],
-		NumRecords: 1,
+		NumRecords: 1, Records: event.AppendTo(scratch[:0]),
 	}
-	batch.Records, batch.Attributes = compress(p.compression, event.AppendTo(scratch[:0]))
 	encoded := batch.AppendTo(make([]byte, 0, cap(scratch)))
 	binary.BigEndian.PutUint32(encoded[lengthAt:], uint32(len(encoded)-lengthEnd))
 	binary.BigEndian.PutUint32(encoded[checksumAt:], crc32.Checksum(encoded[checksumEnd:], castagnoli))

@@ -141,9 +141,6 @@ func (r *run) connectReal(ctx context.Context, indexes []int, brokers int) error
 		options = append(options, kgo.ProducerBatchCompression(kgo.NoCompression()),
 			kgo.RecordPartitioner(kgo.StickyKeyPartitioner(nil)), kgo.UnknownTopicRetries(-1))
 	}
-	if r.Compression != "" {
-		options = append(options, kgo.ProducerBatchCompression(codecs[r.Compression]))
-	}
 	tight, err := filesAreTight(len(indexes), brokers)
 	if err != nil {
 		return err
@@ -233,9 +230,6 @@ func (p *producer) send(due time.Duration) {
 	call.record = kgo.Record{Key: key, Value: call.record.Value}
 	p.sequence++
 	stamp{uint32(p.index), p.sequence, due}.fill(call.record.Value, p.random.Uint64())
-	if p.run.Compression != "" {
-		makeText(call.record.Value)
-	}
 	call.producer, call.due, call.event = p, due, fingerprintOf(&call.record)
 	p.run.waiting.Add(1)
 	p.client.TryProduce(context.Background(), &call.record, call.promise)

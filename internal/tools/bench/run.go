@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"net"
 	"runtime"
 	"slices"
 	"sync"
@@ -15,8 +16,6 @@ import (
 	"github.com/twmb/franz-go/pkg/kadm"
 	"github.com/twmb/franz-go/pkg/kgo"
 	"golang.org/x/sync/errgroup"
-
-	"driftlog/internal/tools/trash"
 )
 
 const (
@@ -41,8 +40,6 @@ type Target struct {
 	Security []kgo.Opt // TLS and SASL, for every client
 	Meters   []Meter   // one for each node
 	Store    Store     // the nodes' store, to measure R
-	// ProbeBrokers are where new readers begin. By default that is at any broker which the cluster has at the start.
-	ProbeBrokers []string
 	// NewProducer makes a producer of another library, in place of each franz-go one.
 	NewProducer func(topic, clientID string) (Appender, error)
 	// Disturb runs beside the measured window, from its start, and its context ends with it.
@@ -59,17 +56,17 @@ type Second struct {
 	Ack            Percentiles
 	AckedPerSecond float64
 	Waiting        int64
-	// ReadPerSecond is by all groups together.
-	ReadPerSecond float64
 }
 
 type run struct {
 	Workload
 	Target
-	topic  string
-	start  atomic.Pointer[time.Time]
-	keys   zipf
-	dialer dialer
+	topic string
+	start atomic.Pointer[time.Time]
+	keys  zipf
+	// allBrokers are those that the cluster had at the start.
+	allBrokers []string
+	dialer     dialer
 
 	producers   []*producer
 	groups      []*group // the live ones, the late ones, and then those that lag
@@ -116,17 +113,15 @@ func Run(ctx context.Context, w Workload, target Target) (*Report, error) {
 	if err != nil {
 		return nil, err
 	}
-	if len(target.ProbeBrokers) == 0 {
-		for _, broker := range brokers {
-			r.ProbeBrokers = append(r.ProbeBrokers, addressOf(broker.Host, broker.Port))
-		}
+	for _, broker := range brokers {
+		r.allBrokers = append(r.allBrokers, net.JoinHostPort(broker.Host, fmt.Sprint(broker.Port)))
 	}
 	report := &Report{Workload: w.Name, Brokers: len(brokers)}
 	if report.CreateTopicMillis, err = r.createTopic(ctx, admin); err != nil {
 		return nil, err
 	}
 	if r.Share.whole() {
-		defer r.cleanUp(ctx, client)
+		defer r.cleanUp(ctx, admin)
 	}
 
 	err = r.drive(ctx, admin, report)
@@ -317,16 +312,11 @@ func (r *run) stopClients() {
 	r.probing.Wait()
 }
 
-func (r *run) cleanUp(ctx context.Context, client *kgo.Client) {
+func (r *run) cleanUp(ctx context.Context, admin *kadm.Client) {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), cleanUpTimeout)
 	defer cancel()
-	admin := kadm.NewClient(client)
-	if deleted, err := admin.DeleteTopic(ctx, r.topic); err != nil {
+	if _, err := admin.DeleteTopic(ctx, r.topic); err != nil {
 		r.logf("topic %s is left behind: %v", r.topic, err)
-	} else if kept, _ := trash.Find(ctx, client, r.topic, deleted.ID); kept != nil { // other brokers have no trash
-		if err := trash.Purge(ctx, client, kept.ID); err != nil {
-			r.logf("topic %s is left in the trash: %v", r.topic, err)
-		}
 	}
 	var names []string
 	for _, g := range r.groups {
@@ -358,7 +348,7 @@ func (r *run) showProgress(ctx context.Context) {
 		if !r.measures(last.at) {
 			phase += "  warming up"
 		} else if r.EachSecond != nil {
-			r.EachSecond(Second{recent, float64(now.acked-last.acked) / seconds, r.waiting.Load(), float64(now.read-last.read) / seconds})
+			r.EachSecond(Second{recent, float64(now.acked-last.acked) / seconds, r.waiting.Load()})
 		}
 		r.logf("%3.0f of %.0f s  acked %7.0f/s  read %8.0f/s  waiting %6d  failed %d  %s",
 			now.at.Seconds(), r.end().Seconds(), float64(now.acked-last.acked)/seconds,

@@ -239,27 +239,21 @@ func (c *laneAudit) olderAndNewest(states []*fold.State) (older, newest *fold.St
 
 // checkEpochs is rule 4: every open record and every closing seal is kept for ever.
 func (c *laneAudit) checkEpochs() {
-	var first format.Epoch
-	for epoch, open := range c.opens {
-		if open.Founds() {
-			first = max(first, epoch)
-		}
-	}
-	for epoch := first; epoch <= c.lastEpoch; epoch++ {
+	for epoch := range c.lastEpoch + 1 {
 		if _, listed := c.opens[epoch]; !listed {
 			c.readOpens(c.unlisted(format.OpenKey(c.id, epoch)))
 		}
 		open, sound := c.opens[epoch]
 		closing := format.Position{Epoch: epoch - 1, Slot: open.ClosingSeal}
-		if sound && epoch > first {
+		if sound && epoch > 0 {
 			c.fetchSlots(closing)
 		}
 		switch s, there := c.slots[closing]; {
 		case !sound:
 			c.problem(format.OpenKey(c.id, epoch), errMissing)
-		case epoch > first && !there:
+		case epoch > 0 && !there:
 			c.problem(format.SlotKey(c.id, closing), errors.New("missing: a closing seal, without which a zombie could write here"))
-		case epoch > first && !s.sealed():
+		case epoch > 0 && !s.sealed():
 			c.problem(format.SlotKey(c.id, closing), format.Damaged("not the seal that the next epoch's open record names"))
 		}
 	}

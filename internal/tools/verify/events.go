@@ -24,7 +24,7 @@ type pack struct {
 	// reaches has the [format.Ref.AbortReach] of each section that has aborts.
 	reaches        map[format.Partition]int64
 	unlistedAborts []extent
-	// cleaned says that some batch has more offsets than events and was not imported, and produced that some has a producer.
+	// cleaned says that some batch has more offsets than events, and produced that some has a producer.
 	cleaned, produced bool
 	needed            bool
 }
@@ -98,7 +98,7 @@ func (p *pack) checkChunk(object []byte, partition format.Partition, chunk forma
 		}
 		for b, rest := batch.First(data), data; b != nil; b = batch.First(rest) {
 			rest = rest[len(b):]
-			p.cleaned = p.cleaned || b.Span() != int64(b.Count()) && !b.Imported()
+			p.cleaned = p.cleaned || b.NextOffset()-b.BaseOffset() != int64(b.Count())
 			p.produced = p.produced || (b.Idempotent() || b.Transactional()) && !b.Control()
 		}
 		return p.checkAborts(partition, aborts, data)
@@ -145,7 +145,7 @@ func (t *trail) suspect(key string, err error, base, end int64) {
 // checkEvents follows a partition from its start to its end, or up to an offset: through packs, then segments.
 func (c *laneAudit) checkEvents(p *format.PartitionState, root *format.Root, upTo int64) []suspicion {
 	t, next := &trail{laneAudit: c, p: p, cleanTo: root.CleanTo()}, p.Start
-	if topic := c.catalog.Kept(p.Partition.Topic); t.cleanTo > 0 && (topic == nil || !topic.EverCompacted) {
+	if topic := c.catalog.TopicByID(p.Partition.Topic); t.cleanTo > 0 && (topic == nil || !topic.EverCompacted) {
 		t.suspect(format.CheckpointsPrefix(c.id), format.Damaged("has a base for a topic that was never compacted"), 0, t.cleanTo)
 	}
 	follows := func(base, end int64) {

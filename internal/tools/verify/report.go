@@ -81,8 +81,8 @@ func (a *audit) lose(key string, err error, p format.Partition, base, end int64)
 		return
 	}
 	offsets := Offsets{Topic: fmt.Sprintf("#%d", p.Topic), Partition: p.Index, First: base, Last: end - 1}
-	if topic := a.catalog.Kept(p.Topic); topic != nil {
-		offsets.Topic = topic.Label()
+	if topic := a.catalog.TopicByID(p.Topic); topic != nil {
+		offsets.Topic = topic.Name
 	}
 	problem := &a.report.Problems[a.places[key]]
 	joins := slices.IndexFunc(problem.Lost, func(o Offsets) bool {

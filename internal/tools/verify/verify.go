@@ -84,7 +84,6 @@ func Run(ctx context.Context, client store.Client, notify func(Progress)) (*Repo
 	a.checkEnvelopes(a.list(format.BrokersPrefix), format.KindBroker)
 	a.checkEnvelopes(a.list(format.IDBlocksPrefix), format.KindIDBlock)
 	a.checkCatalog(slots, checkpoints)
-	a.checkAuditLog()
 
 	// There may be lanes that only their open records speak of.
 	for _, object := range a.list(format.EpochsPrefix) {

@@ -33,12 +33,6 @@ $(OUT)/app-java-%/ready: java/pom.xml java/Loop.java
 	$(call build-java,--activate-profiles client -Dkafka.version=$*)
 	touch $@
 
-# The brokers that "make bench-kafka" runs, as a source for "driftlog import".
-$(OUT)/app-kafka/ready: ../../benchmark/kafka/pom.xml
-	rm -rf $(@D) && mkdir -p $(@D)
-	flock $(OUT)/maven.lock mvn --batch-mode --quiet --file $< dependency:copy-dependencies -DoutputDirectory=$(@D)
-	touch $@
-
 $(OUT)/app-librdkafka-%/ready: python/loop.py
 	python3 -m venv $(@D)
 	$(@D)/bin/pip install --quiet --disable-pip-version-check confluent-kafka==$*

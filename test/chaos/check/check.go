@@ -132,7 +132,6 @@ func (c *checker) takeNews(e history.Entry) {
 	case history.Began:
 		c.memoryBytes, c.report.Name, c.report.Began, c.lacks = e.Value, e.Text, e.Wall, e.Lacks
 		c.report.use(e.Features)
-		c.report.useDoors(e.Doors)
 	case history.Loaded:
 		c.loaded, c.loadedAt = true, e.At
 	case history.Waited:
@@ -155,8 +154,6 @@ func (c *checker) takeNews(e history.Entry) {
 		c.drained[e.Group] = true
 	case history.Fault:
 		c.report.Faults[e.Text]++
-		c.met(DoorEnded, e.Effect == history.DoorDown)
-		c.met(DoorFroze, e.Effect == history.DoorFrozen)
 		c.conditions.take(e)
 		c.seekers.take(c, e)
 	case history.Dialled, history.Requested, history.SeedSilent, history.Lapsed:
@@ -186,8 +183,6 @@ func (c *checker) takeNews(e history.Entry) {
 		c.broken(NoExits, e.At, "%s", e.Text)
 	case history.Stuck:
 		c.broken(Resumes, e.At, "%s", e.Text)
-	case history.Seedless:
-		c.brokenBy("replaced-in-silence", Resumes, e.At, "%s has not found the nodes that replaced all that it knew", e.Client)
 	case history.Verified:
 		c.expect(BucketSound, e.Text == "", e.At, "%s", e.Text)
 	}

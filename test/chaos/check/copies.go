@@ -8,7 +8,7 @@ import (
 
 // This file judges the answers of nodes that do not own a partition, when they say that it has no more events.
 
-// copyBound is how far behind docs/failover.md lets a member be.
+// copyBound is how far behind docs/crews.md lets a member be.
 const copyBound = 600 * time.Millisecond
 
 // A lag is an answer that left out an event which had been known of for too long. Its Asked is when that became known.

@@ -66,9 +66,6 @@ func (c *checker) checkDeliveries() {
 func (c *checker) checkDelivery(key groupKey, offset int, took span, frozenOut []span, explanations []explanation) {
 	verdict := c.report.Promises[DeliveredInTime]
 	c.report.SlowestDelivery = max(c.report.SlowestDelivery, took.to-took.from)
-	if isStock(key.group) {
-		c.checkThroughDoor(took, history.Entry{At: took.to, Client: "group " + key.group}, fmt.Sprintf("getting %s/%d@%d", history.Main, key.partition, offset))
-	}
 	if took.to-took.from <= readableBound {
 		c.kept(DeliveredInTime)
 		return

@@ -170,7 +170,6 @@ func (f *features) take(e history.Entry) {
 		f.met(EndedBeforeKIP890, ended && e.Value < firstVersionOfKIP890)
 		f.met(EndedSinceKIP890, ended && e.Value >= firstVersionOfKIP890)
 		f.met(EndedOverTLS, ended && e.TLS)
-		f.met(EndedAtADoor, ended && e.ByDoor)
 		if e.Text == "ConsumerGroupHeartbeat" && e.Code == 0 {
 			f.serverSide[strings.TrimPrefix(e.Client, history.OwnClientPrefix)] = true
 		}

@@ -14,7 +14,7 @@ import (
 
 const maxExamples = 5
 
-// A Promise is one of those in docs/guarantees.md.
+// A Promise is one row of docs/guarantees.md.
 type Promise string
 
 const (
@@ -96,8 +96,6 @@ type Report struct {
 	// promises and cases are those of every run, and of its features.
 	promises []Promise
 	cases    []Case
-	// doorCases are among those, if the run has doors.
-	doorCases []Case
 
 	Name     string
 	Began    time.Time

@@ -24,9 +24,6 @@ func (c *checker) checkAck(e history.Entry, sent *event) {
 		return // a probe, which may have been sent to a frozen node
 	}
 	c.report.LongestWait = max(c.report.LongestWait, wait)
-	if isStock(e.Client) {
-		c.timed = append(c.timed, history.Entry{Kind: ackedByDoor, Client: e.Client, Event: e.Event, Asked: sent.sentAt, At: e.At})
-	}
 	if wait <= resumeBound {
 		c.kept(Resumes)
 		return
@@ -43,16 +40,14 @@ func (c *checker) checkAcknowledgedInOutage(e history.Entry, asked time.Duration
 	}
 }
 
-// These are kinds of the checker's own.
-const ackedInOutage, ackedByDoor history.Kind = "acked in an outage", "acked through a door"
+// ackedInOutage is a kind of the checker's own.
+const ackedInOutage history.Kind = "acked in an outage"
 
 func (c *checker) checkTimes() {
 	for _, e := range c.timed {
 		switch during := (span{e.Asked, e.At}); e.Kind {
 		case ackedInOutage:
 			c.checkAckInOutage(e)
-		case ackedByDoor:
-			c.checkThroughDoor(during, e, "the ack of event "+e.Event.String())
 		case history.Acked:
 			c.within(Resumes, span{c.conditions.boundedSince(during), e.At}, resumeBound, e, "the ack of event "+e.Event.String())
 		case history.Earliest:
