@@ -1,7 +1,7 @@
 # The journal
 
 One file for each decision: the problem, the options with their figures, what failed, and why one won.
-[ARCHITECTURE.md](../ARCHITECTURE.md) describes the result. [Bugs](bugs/README.md) and [reviews](reviews/README.md) have folders of their own.
+[ARCHITECTURE.md](../ARCHITECTURE.md) describes the result. [Bugs](bugs/README.md) and [reviews](reviews/README.md) have folders of their own, and so has [the work that was set aside](set-aside/README.md).
 
 ## Appending
 

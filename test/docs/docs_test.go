@@ -60,6 +60,9 @@ func wantDefined(t *testing.T, citation, definition *regexp.Regexp, suffix strin
 		defined = append(defined, matches(definition, text)...)
 	}
 	for name, text := range filesEndingIn(t, ".md") {
+		if strings.HasPrefix(name, "journal/set-aside/") { // which describes another tree
+			continue
+		}
 		for _, cited := range matches(citation, text) {
 			if !slices.Contains(defined, cited) {
 				t.Errorf("%s cites %s, which does not exist", name, cited)
