@@ -210,6 +210,7 @@ func (n *Node) assembleCluster() (err error) {
 			mesh.Catalog:     mesh.Answer(n.metadata.Lend),
 			mesh.CatalogSlot: mesh.Answer(n.catalog.ReadSlot),
 			mesh.Image:       mesh.Answer(n.images.Lend),
+			mesh.Turn:        mesh.Answer(n.images.TellTurn),
 			mesh.Seen:        mesh.Answer(n.follower.TellSeen),
 			mesh.Time:        mesh.Answer(n.clock.TellTime),
 			mesh.PackTrial:   mesh.Answer(n.packs.Witness),

@@ -13,3 +13,8 @@ until its timeout of 0.75 s. We take the rest of the delay to be franz-go's wait
 | **List it by itself.** | Chosen. A lookup's first second counts, with as long again to catch up, but only if a takeover or a move came from 1 s before it to 3 s after. |
 
 The check is still far narrower than at 7108f58, where any delay was expected. [A review](../reviews/held-lookups.md) found it wider than its evidence: a change of owner on any lane excuses all of a group's partitions.
+
+## Narrowed
+
+A member now waits for its owner's confirmation only until its feed is 300 ms late, and not at all if the lane has no owner. That is from the work that was set aside, which has [the figures](../set-aside/additions.md#a-shorter-wait-for-a-failed-owner).
+`TestAQuestionWaitsForAnOwnerThatHasJustFailedOnlyUntilItsFeedIsLate` fails without it. The cost is an earlier look at the store.

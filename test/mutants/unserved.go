@@ -38,8 +38,8 @@ var outdatedMutants = []mutant{
 	},
 	{
 		name: "outdated: serve a replica's events at any age", file: "serve/replica/read.go",
-		text:     "|| !read.HasMaxAge()",
-		with:     "|| true",
+		text:     "|| read.HasMaxAge()",
+		with:     "|| false",
 		caughtBy: "TestAReplicaGivesNoEventsWhileItIsOlderThanTheReadAllows",
 	},
 	{

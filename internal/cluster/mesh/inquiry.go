@@ -25,6 +25,8 @@ const (
 	CatalogSlot Service = "driftlog-catalog-slot"
 	// Image is for a node whose replica of a stale lane is far behind.
 	Image Service = "driftlog-image"
+	// Turn is for a node that finds a lane far past its checkpoint: is the peer reading it already?
+	Turn Service = "driftlog-turn"
 	// Seen is for a node that is taking a lane over: how far has the peer seen it?
 	Seen Service = "driftlog-seen"
 	// Time is for a node whose own clock does not bear out the store's.

@@ -30,6 +30,8 @@ type Follower struct {
 	// AskPeers, if set, begins to ask other nodes how far they have seen the lane. What it returns gives the furthest answer.
 	// followed says that the epoch's owner has made this follower offers.
 	AskPeers func(followed bool) (answer func() format.Position)
+	// Cold, if set, is told of a read that is far longer than any of a lane with a recent checkpoint.
+	Cold ColdReader
 
 	client store.Client
 	lane   format.LaneID
@@ -170,6 +172,12 @@ func (f *Follower) catchUp(ctx context.Context, lead int) (progress Progress, er
 			progress.Advanced, lead = true, firstProbes
 		case next.Slot >= from.Slot+format.Slot(lead):
 			// Every slot read was full.
+			if lead == maxLead && f.Cold != nil {
+				if err := f.leapToTheEnd(ctx); err != nil {
+					return progress, err
+				}
+				lead = firstProbes
+			}
 		case open != nil || f.Behind():
 			if err := f.skipCollected(ctx); err != nil {
 				return progress, err

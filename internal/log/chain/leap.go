@@ -8,7 +8,7 @@ import (
 	"driftlog/internal/store"
 )
 
-// These are for a follower that serves readers, and never takes over.
+// These are for a follower that serves readers, or that finds its lane cold: far past its newest checkpoint.
 
 const (
 	// leapHeadBytes takes the place of HeadGuessBytes when hundreds of slots are read at once.
@@ -16,6 +16,25 @@ const (
 	// leapPages bounds one leap, so that other lanes get their turn.
 	leapPages = 8
 )
+
+// A ColdReader decides when a follower reads a cold lane, so that several do not all read the same slots.
+type ColdReader interface {
+	// AwaitTurn comes before each page of slots from next on. An error ends the read.
+	AwaitTurn(ctx context.Context, next format.Position) error
+	// CaughtUp says that a CatchUp which found the lane cold has no more pages to read.
+	CaughtUp()
+}
+
+func (f *Follower) leapToTheEnd(ctx context.Context) error {
+	err := f.Cold.AwaitTurn(ctx, f.next())
+	for more := true; more && err == nil; {
+		more, err = f.Leap(ctx)
+	}
+	if err == nil {
+		f.Cold.CaughtUp()
+	}
+	return err
+}
 
 // Seed takes a committed state that this node had anyway, which saves reading up to it.
 func (f *Follower) Seed(state Fold) {
@@ -53,7 +72,12 @@ func (f *Follower) Leap(ctx context.Context) (more bool, err error) {
 			return false, err
 		}
 		before := f.next()
-		if more = len(listed) == request.Limit; more && page < leapPages {
+		if more = len(listed) == request.Limit; more && f.Cold != nil {
+			if err := f.Cold.AwaitTurn(ctx, before); err != nil {
+				return false, err
+			}
+		}
+		if more && page < leapPages {
 			request.After = listed[request.Limit-1].Key
 			listing = f.client.Start(ctx, request)
 		}

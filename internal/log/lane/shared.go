@@ -124,9 +124,10 @@ func (s *SharedLog) LacksRelease() (lacks bool) {
 	return lacks
 }
 
-// Leap is [chain.Follower.Leap].
-func (s *SharedLog) Leap(ctx context.Context, client store.Client) (more bool, err error) {
+// Leap is [chain.Follower.Leap]. cold may be nil.
+func (s *SharedLog) Leap(ctx context.Context, client store.Client, cold chain.ColdReader) (more bool, err error) {
 	err = s.follow(ctx, client, func(f *chain.Follower) (err error) {
+		f.Cold = cold
 		more, err = f.Leap(ctx)
 		return err
 	})

@@ -31,7 +31,7 @@ func newShared(id format.LaneID) *SharedLog { return NewSharedLog(id, noBodies{}
 func (s *stage) leap(m *SharedLog) *SharedLog {
 	s.Helper()
 	s.onlyReads(func() error {
-		_, err := m.Leap(s.Context(), s)
+		_, err := m.Leap(s.Context(), s, nil)
 		return err
 	})
 	return m

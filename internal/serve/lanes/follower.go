@@ -2,6 +2,7 @@ package lanes
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"sync"
 	"time"
@@ -96,12 +97,17 @@ func (f *Follower) Follow(ctx context.Context, id format.LaneID, offers <-chan [
 	successor.AskPeers = func(followed bool) func() format.Position {
 		return f.witnesses.ask(ctx, id, f.Cluster.View().Nodes, successor.State().Owner, followed, f.AskSeen)
 	}
+	cold := f.Replicas.ReadToTake(id, successor.State)
 	for ctx.Err() == nil {
 		f.witnesses.note(id, successor.Seen())
 		changed := f.Cluster.Changed.Next()
 		role := f.Cluster.View().Lane(id).Role
 		if role.Action == routing.Ignore {
 			return nil
+		}
+		// A standby is in no hurry, and a leap's thousand gets would compete with the owner's flushes.
+		if successor.Cold = cold; role.Action == routing.Follow {
+			successor.Cold = nil
 		}
 		// After the role, so that the seal is here if its owner's statement is.
 		for len(offers) > 0 {
@@ -142,6 +148,8 @@ func (f *Follower) step(ctx context.Context, id format.LaneID, successor *roles.
 		if owner = state.Owner; role.Action != routing.Follow {
 			f.Replicas.Offer(state) // this step may never end, if the store takes no puts
 		}
+	} else if role.Action != routing.Follow {
+		f.Replicas.BeginToTake(id)
 	}
 	successor.Witness(f.seen(id))
 	won, err := successor.Step(stepCtx, role, f.Store.Health().Latency)
@@ -150,7 +158,7 @@ func (f *Follower) step(ctx context.Context, id format.LaneID, successor *roles.
 		f.Logger.Info("lane taken", "lane", id, "epoch", won.Next.Epoch, "as", role.Action.String())
 		return won
 	}
-	if err != nil && ctx.Err() == nil {
+	if err != nil && ctx.Err() == nil && !errors.Is(err, replica.ErrNotOurTurn) {
 		f.Cluster.Update(successor.Report)
 		f.Logger.Error("cannot follow a lane", "lane", id, "err", err)
 		sleep.For(ctx, store.RetrySoon)

@@ -17,7 +17,8 @@
 //	set.go      a node's [Set] of them: which it keeps, and which have a feed
 //	zones.go    who serves the readers that name a zone
 //	images.go   borrowing a stale lane's image from a peer
+//	turns.go    which one node reads a lane that is far past its checkpoint
 //	shell.go    goroutines and timers
 //
-// All but the last are pure, and the simulator runs them.
+// All but the last three are pure, and the simulator runs them.
 package replica

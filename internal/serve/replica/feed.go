@@ -121,6 +121,7 @@ func (r *Replica) takeImage(lent []byte) error {
 	if err == nil {
 		epoch := bare.Next.Epoch
 		r.log.Offer(bare)
+		r.reachedEnd.Store(true)
 		r.change(func() { r.feed.epoch = epoch })
 	}
 	return err

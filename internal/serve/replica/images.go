@@ -29,7 +29,7 @@ func (im *Images) Run(ctx context.Context) {
 		var borrowing sync.WaitGroup
 		for _, id := range asked.Stale {
 			if age := im.Replicas.Age(id); age > cluster.BorrowAfter {
-				borrowing.Go(func() { im.borrowImage(ctx, asked.Lenders(id), imageWanted{id, age / 2}) })
+				borrowing.Go(func() { im.Replicas.borrowImage(ctx, imageWanted{id, age / 2}, asked.Lenders(id)...) })
 			}
 		}
 		borrowing.Wait()
@@ -46,21 +46,25 @@ type imageWanted struct {
 	MaxAge time.Duration
 }
 
-func (im *Images) borrowImage(ctx context.Context, lenders []*format.Statement, wanted imageWanted) {
+// borrowImage reports whether any of the lenders, which are peers, had one.
+func (rs *Replicas) borrowImage(ctx context.Context, wanted imageWanted, lenders ...*format.Statement) bool {
+	logger := rs.config.Lanes.Logger
 	for _, lender := range lenders {
 		asking, cancel := context.WithTimeout(ctx, timing.PeerAnswer)
-		lent, err := cluster.Ask(asking, im.Cluster, lender, mesh.Image, im.Lend, wanted)
+		var lent []byte
+		err := rs.config.Cluster.Mesh.Ask(asking, lender, mesh.Image, wanted, &lent)
 		if cancel(); err == nil && len(lent) == 0 {
 			continue
 		} else if err == nil {
-			err = im.Replicas.Borrow(wanted.Lane, lent)
+			err = rs.Borrow(wanted.Lane, lent)
 		}
 		if err == nil {
-			im.Logger.Info("borrowed the image of a lane that has no recent checkpoint", "lane", wanted.Lane, "from", lender.Broker, "bytes", len(lent))
-			return
+			logger.Info("borrowed the image of a lane that has no recent checkpoint", "lane", wanted.Lane, "from", lender.Broker, "bytes", len(lent))
+			return true
 		}
-		im.Logger.Debug("cannot borrow a lane's image", "lane", wanted.Lane, "from", lender.Broker, "err", err)
+		logger.Debug("cannot borrow a lane's image", "lane", wanted.Lane, "from", lender.Broker, "err", err)
 	}
+	return false
 }
 
 // Lend answers [mesh.Image].

@@ -9,6 +9,7 @@ import (
 	"driftlog/internal/log/lane"
 	"driftlog/internal/store"
 	"driftlog/internal/store/driver"
+	"driftlog/test/known"
 )
 
 // commitTo puts a lane's next segment in the store.
@@ -41,8 +42,12 @@ func TestAReleaseGivesNoEventThatTheAdoptingLaneHasDeleted(t *testing.T) {
 			s.ReadTraced(&read, 0, 1<<20, true)
 			return read
 		}
-		if read := readAfterLooksAt(0); read.Err != nil || read.Cold() == read.HasMaxAge() {
+		if read := readAfterLooksAt(0); read.Err != nil || read.Cold() {
 			t.Errorf("with nothing known of the destination, a read gets %+v", read)
+		}
+		s.now += 2 * patience
+		if read := readAfterLooksAt(); read.Cold() == read.HasMaxAge() {
+			t.Errorf("with no answer about the destination, a read gets %+v", read)
 		}
 		if read := readAfterLooksAt(1); !read.Cold() {
 			t.Errorf("before the adoption, a read gets %+v", read)
@@ -53,5 +58,21 @@ func TestAReleaseGivesNoEventThatTheAdoptingLaneHasDeleted(t *testing.T) {
 		if read := readAfterLooksAt(0, 1); read.Cold() || read.Err != lane.ErrOutOfRange {
 			t.Errorf("after the deletion, a read gets %+v", read)
 		}
+	}
+}
+
+func TestAReplicaThatTheStoreDoesNotAnswerGivesNoEventThatMayBeDeleted(t *testing.T) {
+	s := newScene(t)
+	s.view.Self.Seat = format.Seat{Taken: true, Serving: true}
+	s.read(0, 0)
+	s.ping()
+	s.appendEvent()
+	s.deliver()
+	s.now = time.Minute
+	if read := s.read(0, 0); len(read.Batches) > 0 {
+		t.Fatal("it serves events before it has tried the store")
+	}
+	if s.now += 2 * patience; len(s.read(0, 0).Batches) > 0 {
+		known.Shows(t, "deleted-events-served", "it serves events that it last heard of %v ago", s.now)
 	}
 }

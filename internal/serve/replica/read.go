@@ -32,6 +32,7 @@ func (s *Set) Read(id format.LaneID, reads []lane.Read, maxBytes int, atLeastOne
 	}
 	var stands standing
 	var age, proved, outdated time.Duration
+	unfinished := r == nil || !r.reachedEnd.Load()
 	if r != nil {
 		stands, age = r.stand(now, s.shell.View())
 		proved, outdated = r.provedAge(now), r.outdatedBy(now)
@@ -54,7 +55,7 @@ func (s *Set) Read(id format.LaneID, reads []lane.Read, maxBytes int, atLeastOne
 		}
 		settle(read, proved, age, stands.stuck)
 		live = live || !read.Cold()
-		bytes -= withholdOutdated(read, outdated, stands.stuck)
+		bytes -= withholdOutdated(read, outdated, unfinished, stands.stuck)
 	}
 	if live && !r.hasReaders(now) {
 		defer r.driver.Ask() // for bodies
@@ -68,9 +69,11 @@ func (s *Set) Read(id format.LaneID, reads []lane.Read, maxBytes int, atLeastOne
 	return bytes
 }
 
-// withholdOutdated takes back the events of a log that is older than the read allows, and returns their size. The read is then Loading.
-func withholdOutdated(read *lane.Read, age time.Duration, stuck bool) (bytes int) {
-	if age <= max(MaxAge, read.MaxAge) || !read.HasMaxAge() || read.Err != nil || read.Offset >= read.Limit() {
+// withholdOutdated takes back the events of a log that is unfinished, or older than the read allows, and returns their size. The read is then Loading.
+// Any read waits for a log that is older than deletionAge, as long as the store is mending that.
+func withholdOutdated(read *lane.Read, age time.Duration, unfinished, stuck bool) (bytes int) {
+	tooOld := unfinished || age > deletionAge && !stuck || read.HasMaxAge() && age > max(MaxAge, read.MaxAge)
+	if !tooOld || read.Err != nil || read.Offset >= read.Limit() {
 		return 0
 	}
 	bytes = read.Bytes
@@ -111,6 +114,8 @@ func (s *Set) ReadUnowned(read *lane.Read, first format.LaneID, maxBytes int, at
 	s.ReadTraced(read, from, maxBytes, atLeastOne)
 	if !unowned && read.Bytes == 0 && !read.Loading && !read.Cold() {
 		read.Err = lane.ErrNotOwner // waiting for more is done at the owner
+	} else if !unowned && !read.Loading && s.Age(from) > deletionAge {
+		read.Withhold(lane.ErrNotOwner) // which knows what has been deleted
 	}
 	return from
 }
@@ -120,11 +125,14 @@ func (s *Set) ReadTraced(read *lane.Read, from format.LaneID, maxBytes int, atLe
 	now, view := s.shell.Now(), s.shell.View()
 	var oldest, oldestProved, outdated time.Duration
 	var stuck bool
+	var unfinishedLanes []format.LaneID
 	trail := func(id format.LaneID) (fold.Trail, bool) {
 		r := s.use(id)
 		stands, age := r.stand(now, view)
 		oldest, oldestProved, stuck = max(oldest, age), max(oldestProved, r.provedAge(now)), stuck || stands.stuck && !stands.current
-		outdated = max(outdated, r.outdatedBy(now))
+		if outdated = max(outdated, r.outdatedBy(now)); !r.reachedEnd.Load() {
+			unfinishedLanes = append(unfinishedLanes, id)
+		}
 		r.want()
 		r.consider()
 		return r.log.Trail(read.Partition)
@@ -144,7 +152,7 @@ func (s *Set) ReadTraced(read *lane.Read, from format.LaneID, maxBytes int, atLe
 		}
 	}
 	settle(read, oldestProved, oldest, stuck)
-	withholdOutdated(read, outdated, stuck)
+	withholdOutdated(read, outdated, slices.Contains(unfinishedLanes, p.Lane), stuck)
 }
 
 // Overtake settles the reads that were out of range only for being just ahead of the log, as one is that has come from another
@@ -182,9 +190,7 @@ func (s *Set) Confirmed(ctx context.Context, id format.LaneID) lane.Finder {
 	if r == nil {
 		return s.Traced(ctx, id)
 	}
-	var behind time.Duration
-	r.change(func() { behind = s.shell.Now() - max(r.feed.asOf, r.feed.since) })
-	if r.confirm(ctx, s.ownersTime(behind)) {
+	if r.confirm(ctx, s.ownersTime(s.shell.Now()-r.vouchedAt())) {
 		return r.log.Sight
 	}
 	return func(format.Partition, int32) (fold.Sighting, error) {

@@ -22,6 +22,8 @@ const (
 	lateAge = MaxAge / 2
 	// patience is how long readers wait for the store before they are told to try another node.
 	patience = time.Second
+	// deletionAge is for how long after DeleteRecords a replica may serve the events.
+	deletionAge = 3 * patience
 )
 
 // A Replica is what a node has of one lane. Times are readings of its [Shell]'s clock.
@@ -30,6 +32,8 @@ type Replica struct {
 	set    *Set
 	driver Driver
 	log    *lane.SharedLog
+	// cold is nil unless its shell has nodes take turns at cold lanes.
+	cold chain.ColdReader
 
 	// usedAt is when anyone last had a use for it, followedAt for its feed, and readAt for events that are not only in packs.
 	usedAt, followedAt, readAt instant
@@ -46,6 +50,8 @@ type Replica struct {
 	provedAt, asOf time.Duration
 	// recentAt is what asOf was when the owner last said that it had lost the lane. That hides new events, and deletes no old ones.
 	recentAt time.Duration
+	// reachedEnd says that the log has once had all of its lane, or an owner's state. Until then it may lack deletions of any age.
+	reachedEnd atomic.Bool
 	// A question that was given a ticket may be answered once that, or a later one, is confirmed.
 	ticket, confirmed int64
 	feed              feeding
@@ -81,6 +87,7 @@ func newReplica(s *Set, id format.LaneID) *Replica {
 
 // forget is for a log that is empty. The lock is held.
 func (r *Replica) forget() {
+	r.reachedEnd.Store(false)
 	r.provedAt, r.asOf, r.recentAt, r.confirmed = timing.LongAgo, timing.LongAgo, timing.LongAgo, 0
 	r.feed = feeding{since: timing.LongAgo, epoch: format.NoEpoch, echoed: timing.LongAgo, heard: timing.LongAgo, asOf: timing.LongAgo, unanswered: lane.Never}
 }
@@ -93,7 +100,10 @@ func (r *Replica) failed() {
 }
 
 // had notes a moment at which the log had everything. The lock is held.
-func (r *Replica) had(at time.Duration) { r.provedAt, r.asOf = max(r.provedAt, at), max(r.asOf, at) }
+func (r *Replica) had(at time.Duration) {
+	r.provedAt, r.asOf = max(r.provedAt, at), max(r.asOf, at)
+	r.reachedEnd.Store(true)
+}
 
 // provedAge must be taken before the log is read.
 func (r *Replica) provedAge(now time.Duration) time.Duration {
@@ -159,7 +169,7 @@ func (r *Replica) confirm(ctx context.Context, ownersTime time.Duration) bool {
 	var ticket int64
 	r.change(func() { r.ticket++; ticket = r.ticket })
 	confirmed := func() bool { return r.confirmed >= ticket }
-	if r.driver.Ask(); ownersTime > 0 && r.await(ctx, ownersTime, confirmed) {
+	if r.driver.Ask(); ownersTime > 0 && r.awaitOwner(ctx, ownersTime, confirmed) {
 		return true
 	}
 	r.change(func() { r.looks.asked = max(r.looks.asked, ticket) })
@@ -168,10 +178,38 @@ func (r *Replica) confirm(ctx context.Context, ownersTime time.Duration) bool {
 	return r.holds(confirmed)
 }
 
+// awaitOwner goes on only while the owner vouches for the log in time. One that failed just before the question was not behind yet.
+func (r *Replica) awaitOwner(ctx context.Context, left time.Duration, confirmed func() bool) bool {
+	for last := timing.LongAgo; left > 0; {
+		vouched := r.vouchedAt()
+		wait := min(left, vouched+lateAge-r.set.shell.Now())
+		if wait <= 0 || vouched == last {
+			break
+		} else if r.await(ctx, wait, confirmed) {
+			return true
+		}
+		last, left = vouched, left-wait
+	}
+	return false
+}
+
+// vouchedAt is as of when the lane's owner, if it has one, last vouched for the log.
+func (r *Replica) vouchedAt() time.Duration {
+	if r.set.shell.View().Lane(r.Lane).Owner == nil {
+		return timing.LongAgo
+	}
+	r.mu.RLock()
+	defer r.mu.RUnlock()
+	return max(r.feed.asOf, r.feed.since)
+}
+
 // offer takes a copy of a committed state, if that is further on.
 func (r *Replica) offer(state *fold.State) {
 	if r.log.Next().Before(state.Next) {
 		r.log.Offer(state.Bare())
+	}
+	if self := r.set.shell.View().Self; self != nil && state.Owner == self.ID { // a standby's may be far behind
+		r.reachedEnd.Store(true)
 	}
 }
 

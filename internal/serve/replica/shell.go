@@ -42,6 +42,7 @@ type Replicas struct {
 	config Config
 	wake   chan struct{}
 	leaps  chan struct{} // a semaphore
+	turns  turns
 	looks  prometheus.Counter
 	fed    prometheus.Gauge
 	// ctx ends with Run.
@@ -134,6 +135,7 @@ func (s shell) Changed()                    { s.rs.config.Lanes.Tail.Changed.Rai
 func (s shell) Tend()                       { ring(s.rs.wake) }
 
 func (s shell) Drive(r *Replica) Driver {
+	r.cold = &coldRead{Replicas: s.rs, lane: r.Lane}
 	return &liveDriver{Replicas: s.rs, replica: r, askNow: make(chan struct{}, 1)}
 }
 

@@ -106,7 +106,7 @@ func (r *Replica) Look(ctx context.Context, client store.Client, look Look) erro
 	})
 	more, err := false, error(nil)
 	if look.Leap {
-		more, err = r.log.Leap(ctx, client)
+		more, err = r.log.Leap(ctx, client, r.cold)
 		shell.Changed()
 	}
 	began, ticket := shell.Now(), int64(0)

@@ -175,6 +175,38 @@ func TestWhatTheStoreHasConfirmedIsServedAndTheFeedGoesOnBehindIt(t *testing.T) 
 	}
 }
 
+// A patient shell notes how long each question may wait, and lets that time pass.
+type patient struct {
+	rigged
+	waits *[]time.Duration
+}
+
+func (p patient) Drive(*Replica) Driver { return p }
+
+func (p patient) Await(ctx context.Context, timeout time.Duration, holds func() bool) bool {
+	if timeout != lane.Never {
+		*p.waits, p.now = append(*p.waits, timeout), p.now+timeout
+	}
+	return p.rigged.Await(ctx, timeout, holds)
+}
+
+func TestAQuestionWaitsForAnOwnerThatHasJustFailedOnlyUntilItsFeedIsLate(t *testing.T) {
+	for _, known := range []bool{false, true} {
+		s := newStoredLane(t, driver.NewMemory())
+		var waits []time.Duration
+		s.Set = NewSet(patient{rigged{s.rig}, &waits}, &s.memory, 1)
+		s.feed()
+		want := []time.Duration{lateAge - 100*ms}
+		if known {
+			s.view.Lanes[0].Owner, want = nil, nil
+		}
+		s.now, s.meanwhile = 100*ms, func() { s.runLooks() }
+		if _, err := s.Confirmed(t.Context(), 0)(events, 0); err != nil || !slices.Equal(waits, want) {
+			t.Errorf("it gives the owner %v, and not %v: %v", waits, want, err)
+		}
+	}
+}
+
 func TestAQuestionDoesNotWaitForAnOwnerThatIsBehindAlready(t *testing.T) {
 	s := newStoredLane(t, driver.NewMemory())
 	s.feed()
@@ -205,7 +237,11 @@ func TestAnOwnersReplicaServesOnlyWhileItIsAheadAndIsKeptSoLong(t *testing.T) {
 		t.Fatalf("the latest is %d (%v)", p.End, err)
 	}
 	s.now += 2 * keepUnused
-	if s.Tend(); !s.Ahead(0) || s.read(0, 0).End != 1 {
+	if s.Tend(); !s.Ahead(0) {
+		t.Fatal("it is dropped while it is ahead")
+	}
+	s.read(0, 0) // it is so old that it must look first
+	if s.runLooks(); s.read(0, 0).End != 1 {
 		t.Errorf("a reader gets %+v", s.read(0, 0))
 	}
 	if s.must(s.owned.Apply(landed)); s.Ahead(0) {
@@ -383,10 +419,12 @@ func TestAReplicaGivesNoEventsWhileItIsOlderThanTheReadAllows(t *testing.T) {
 			}
 		}
 	}
-	s.now = 5 * time.Second
+	s.now = deletionAge
 	want(lane.Never, true)
 	want(time.Minute, true)
 	want(time.Second, false)
+	s.now += lateAge
+	want(lane.Never, false)
 	s.ping()
 	want(time.Nanosecond, true)
 	s.must(s.take(feed.Message{Kind: feed.Lost}))
