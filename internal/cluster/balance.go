@@ -14,12 +14,16 @@ import (
 // settleTime is how long a node must have been reachable to be given any work that has an owner.
 const settleTime = time.Second
 
+// farPatience is how long a hand-over waits for a receiver whose store is slow. Only with a lane can that be found unfit, and passed over.
+const farPatience = 10 * time.Second
+
 // A balance is this node's part in spreading the work.
 type balance struct {
 	planner placement.Planner
 	placement.Orders
 	// receivers are the nodes that it is handing lanes to.
 	receivers []*presence.Node
+	putOff    placement.Lasting
 }
 
 func (c *Core) settings() placement.Settings {
@@ -48,18 +52,22 @@ func (c *Core) snapshot() *placement.Snapshot {
 func (c *Core) rebalance() {
 	b := &c.balance
 	b.Orders, b.receivers = b.planner.Plan(c.snapshot()), nil
+	toFar := func(order placement.HandOver) bool {
+		return c.links.Signs(order.To).FartherFromStore(c.local.Store.Latency)
+	}
+	waited := b.putOff.Has(slices.ContainsFunc(b.HandOvers, toFar), c.now, farPatience)
 	for _, order := range b.HandOvers {
-		c.handOver(c.claims[order.Lane], c.nodes.Node(order.To))
+		c.handOver(c.claims[order.Lane], c.nodes.Node(order.To), toFar(order) && !waited)
 	}
 }
 
 // handOver makes the receiver a lane's standby, and hands that over once it is warm.
-func (c *Core) handOver(claim *format.Claim, receiver *presence.Node) {
+func (c *Core) handOver(claim *format.Claim, receiver *presence.Node, putOff bool) {
 	if claim.HandingOver {
 		return
 	}
 	if c.balance.receivers = append(c.balance.receivers, receiver); c.canStandBy(receiver.ID) {
-		claim.HandingOver = claim.Standby == receiver.ID && slices.Contains(receiver.Warm, claim.Lane)
+		claim.HandingOver = claim.Standby == receiver.ID && slices.Contains(receiver.Warm, claim.Lane) && !putOff
 		claim.Standby = receiver.ID
 	}
 }

@@ -18,6 +18,8 @@ type laneRecord struct {
 	stated bool
 	// settledAt is when clients could last be told where all that it holds is.
 	settledAt time.Duration
+	// mayYetWin says that this node may have been taking the lane when it began to leave. It then has to hand it on, however empty.
+	mayYetWin bool
 	// heldAt is when its owner was last beyond suspicion.
 	heldAt time.Duration
 	// vacancy and transit are for its readers: see readers.go.

@@ -102,7 +102,12 @@ func NewCore(self format.Statement, now time.Duration) *Core {
 func (c *Core) View() *routing.View { return c.view }
 
 // Leave makes this node hand its lanes over and take no more.
-func (c *Core) Leave() { c.leaving, c.dirty = true, true }
+func (c *Core) Leave() {
+	c.leaving, c.dirty = true, true
+	for i, route := range c.view.Lanes {
+		c.lanes[i].mayYetWin = c.lanes[i].mayYetWin || route.Role.Action != routing.Ignore && c.claims[format.LaneID(i)] == nil
+	}
+}
 
 // Tick lets time pass.
 func (c *Core) Tick(now time.Duration, local Local) []links.Envelope {

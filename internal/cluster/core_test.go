@@ -38,6 +38,7 @@ type testNode struct {
 	local            Local
 	stopped, probing bool
 	beats            uint64
+	storeDelay       time.Duration
 	ailments
 }
 
@@ -87,7 +88,7 @@ func (n *network) run(d time.Duration) {
 	for end := n.now + d; n.now < end; n.now += TickInterval {
 		for _, node := range n.running() {
 			node.local.Lanes = len(n.epochs)
-			node.local.Store.Latency = storeLatency
+			node.local.Store.Latency = storeLatency + node.storeDelay
 			n.work(node)
 			n.deliver(node, node.Tick(n.now, node.local))
 			if node.View().Alert && n.now%roster.AlertBeatInterval == 0 {
@@ -185,6 +186,22 @@ func (n *network) wantTakeovers(want int) {
 	n.Helper()
 	if n.takeovers != want {
 		n.Fatalf("%d takeovers, want %d", n.takeovers, want)
+	}
+}
+
+func TestAHandOverWaitsAWhileForANodeWhoseStoreIsSlow(t *testing.T) {
+	for delayLater, within := range map[time.Duration]time.Duration{0: 4 * time.Second, 400 * time.Millisecond: farPatience} {
+		n := newNetwork(t, 3)
+		n.nodes[0].stopped = true
+		n.run(time.Second)
+		newcomer := n.add()
+		newcomer.storeDelay = 400 * time.Millisecond
+		if n.run(5 * time.Second); len(newcomer.claims) > 0 {
+			t.Fatal("it was handed a lane")
+		}
+		newcomer.storeDelay = delayLater
+		n.run(within)
+		n.wantEvenlyOwned()
 	}
 }
 

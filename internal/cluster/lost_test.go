@@ -75,3 +75,20 @@ func TestAnAlertIsNotSpentOnTheHeartbeatsOfNodesLongLost(t *testing.T) {
 		t.Errorf("after a knock it reads only %v", witness.View().Sought)
 	}
 }
+
+func TestANodeThatIsStoppedAsItTakesAnEmptyLaneStaysToHandItOn(t *testing.T) {
+	n := newNetwork(t, 2)
+	owner, heir := n.owner(0), n.owner(1)
+	for id, node := range []*testNode{owner, heir} {
+		node.Hold(format.LaneID(id), &format.Holdings{AsOf: format.Position{Epoch: n.epochs[id], Slot: 1}})
+	}
+	n.run(time.Second)
+	owner.Disown(0)
+	n.deliver(owner, owner.Settle())
+	heir.Settle()
+	heir.Leave()
+	heir.Disown(1)
+	if heir.Settle(); heir.View().HandedOver() {
+		t.Error("it would exit while its open record may be on its way")
+	}
+}

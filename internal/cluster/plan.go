@@ -83,7 +83,7 @@ func (c *Core) planLanes(v *routing.View, successors map[format.LaneID]format.No
 func (c *Core) planChanges(v *routing.View) {
 	for i, route := range v.Lanes {
 		r := &c.lanes[i]
-		idle := route.Holdings.Empty() && route.Holdings.CatalogSlots == v.CatalogSlots && route.Holdings.Moves.Outgoing == nil
+		idle := route.Holdings.Empty() && route.Holdings.CatalogSlots == v.CatalogSlots && route.Holdings.Moves.Outgoing == nil && !r.mayYetWin
 		if idle || route.Owner != nil && !r.Moving && v.Delivered(r.Lane) && route.Holdings.CatalogSlots == v.CatalogSlots {
 			r.settledAt = c.now
 		} else if c.now-r.settledAt < changeOfHands {

@@ -43,6 +43,8 @@ const (
 const (
 	// MetadataGap is the least that franz-go leaves between two requests for Metadata.
 	MetadataGap = 5 * time.Second
+	// AliasLife is how long a client goes on using a living node's address for a silent one.
+	AliasLife = 14 * time.Second
 	// MetadataAge is how long clients keep their Metadata if nothing fails.
 	MetadataAge = 5 * time.Minute
 )

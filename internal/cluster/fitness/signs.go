@@ -28,6 +28,11 @@ type Signs struct {
 	Referrals
 }
 
+// FartherFromStore reports whether the node's requests take much longer than those of a node with some latency.
+func (s Signs) FartherFromStore(latency time.Duration) bool {
+	return s.Latency > max(lateFactor*latency, latency+stalledMargin)
+}
+
 // A Crew is what members know of their mates, who need not be their neighbours.
 type Crew struct {
 	Members, Unfed int64

@@ -183,10 +183,16 @@ func (j *Judge) TookOnWork() {
 	}
 }
 
+// justDeserted reports whether steady clients have only just fallen silent, and are asking elsewhere. That they are sent back here must not start their time again.
+func (j *Judge) justDeserted() bool {
+	v := &j.visits
+	return v.steady() && !v.finished && v.outasked.happened && v.served.within(missedAfter+outaskedFor, j.now)
+}
+
 // Referred takes a neighbour's ping, for the node with a broker id. Its client may have got here before the ping.
 func (j *Judge) Referred(r Referrals, broker int32) {
 	v, bit := &j.visits, uint64(1)<<(broker%64)
-	if v.absent || v.came.within(lately, j.now) || v.awaited.within(missedFor, j.now) {
+	if v.absent || v.came.within(lately, j.now) || v.awaited.within(missedFor, j.now) || j.justDeserted() {
 		return
 	}
 	if r.Sought&bit != 0 && !v.sought.within(missedFor, j.now) {
@@ -199,8 +205,12 @@ func (j *Judge) Referred(r Referrals, broker int32) {
 		v.sent.mark(j.now)
 	}
 	if sought || v.named && (sent && j.now-v.sent.at >= outdoneFor || v.doubt == untried && r.Sent&bit != 0 || v.doubt == suspect && r.Named&bit != 0) {
-		v.awaited.mark(j.now + steadyClients)
-		v.finished, v.steadySince = false, j.now // so this client alone is expected, and has its full time
+		first := j.now
+		if v.sought.within(missedFor, j.now) {
+			first = v.sought.at
+		}
+		v.awaited.mark(max(j.now, first+steadyClients))
+		v.finished, v.steadySince = false, j.now // so this client alone is expected
 	}
 }
 

@@ -106,3 +106,35 @@ func TestANodeWithGapsBetweenItsClientsCallsItselfOnceASecondAtMost(t *testing.T
 		t.Fatalf("it made %d calls in 50 s, and is unvisited: %v", c.calls, c.Verdict().Unvisited)
 	}
 }
+
+// Its neighbour misses clients too, so only their asking there shows that they are still at work.
+func TestClientsThatAreSentBackToANodeThatTheyCannotReachDoNotStartItsWaitAgain(t *testing.T) {
+	const tick, broker = 25 * time.Millisecond, 3
+	c := newCaller()
+	began := c.now
+	for ; !c.Verdict().Unvisited && c.now-began < time.Minute; c.now += tick {
+		work := Work{Awake: tick, Ready: true, Named: true, Clients: Clients{Connected: true}}
+		c.Tick(c.now, work, Company{Nodes: 2, Neighbours: []Neighbour{{Signs: Signs{Asked: true, Missing: true}}}})
+		if c.now-began >= missedAfter-outdoneFor+tick {
+			c.Referred(Referrals{Sought: 1 << broker}, broker)
+		}
+	}
+	if took := c.now - began; took > missedAfter+outaskedFor {
+		t.Errorf("it leaves the maps after %v", took)
+	}
+}
+
+// Its groups move away after one question, so the next client that is sent here is a producer.
+func TestANodeThatWasSoughtInVainWaitsLessForTheNextClient(t *testing.T) {
+	const broker = 3
+	c, cut := new(caller), path{answers: true}
+	c.leavesAfter(path{served: true, answers: true}, steadyClients/4)
+	c.leavesAfter(cut, 2*lately)
+	c.Referred(Referrals{Sought: 1 << broker}, broker)
+	c.TookOnWork()
+	c.leavesAfter(cut, 2*steadyClients)
+	c.Referred(Referrals{Sent: 1 << broker}, broker)
+	if took := c.leavesAfter(cut, time.Minute); took < missedAfter-hush || took > missedAfter+hush {
+		t.Errorf("it leaves the maps after %v", took)
+	}
+}

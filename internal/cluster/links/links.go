@@ -157,7 +157,12 @@ func (t *Table) Has(peer format.NodeID) bool { return t.links[peer] != nil }
 func (t *Table) Fresh(peer format.NodeID) bool { return t.now-t.links[peer].heardAt <= Silence/2 }
 
 // Signs are those of a peer's last ping.
-func (t *Table) Signs(peer format.NodeID) fitness.Signs { return t.links[peer].signs }
+func (t *Table) Signs(peer format.NodeID) fitness.Signs {
+	if link := t.links[peer]; link != nil {
+		return link.signs
+	}
+	return fitness.Signs{}
+}
 
 // Starved reports whether this node has lately been so late that peers may have stopped hearing it.
 func (t *Table) Starved() bool { return t.now < t.starvedUntil }

@@ -17,6 +17,7 @@ import (
 	"driftlog/internal/log/chores"
 	"driftlog/internal/log/fold"
 	"driftlog/internal/log/lane"
+	"driftlog/internal/timing"
 )
 
 // An OwnedLane is what an [Ownership] needs of a [laneio.Lane].
@@ -69,6 +70,8 @@ type Ownership struct {
 	// raiseDue asks for new leader epochs, and raiseFrom is the earliest time for that.
 	raiseDue  atomic.Bool
 	raiseFrom atomic.Int64
+	// aliasedUntil is for how long clients that were sent on may be at any node. Only Obey touches it.
+	aliasedUntil time.Duration
 	// head is the newest committed segment's.
 	head atomic.Pointer[[]byte]
 
@@ -111,7 +114,10 @@ func (t *Ownership) Obey(v *routing.View) {
 		t.standby = role.Standby
 		t.greetStandby()
 	}
-	if t.obeyed != nil && sendsClientsOn(v, t.obeyed, t.id) {
+	if now := t.shared.Now(); t.obeyed != nil && sendsClientsOn(v, t.obeyed, t.id) {
+		t.raiseDue.Store(true)
+		t.aliasedUntil = now + timing.AliasLife
+	} else if t.obeyed != nil && now < t.aliasedUntil && peerLosesStore(v, t.obeyed) {
 		t.raiseDue.Store(true)
 	}
 	t.obeyed = v
@@ -139,6 +145,15 @@ func sendsClientsOn(v, earlier *routing.View, id format.LaneID) bool {
 		return (slices.Contains(v.Silent, broker.Broker) || !listed && !leaves(broker)) && !slices.Contains(earlier.Silent, broker.Broker)
 	}
 	return slices.ContainsFunc(earlier.Brokers, falls) || slices.ContainsFunc(earlier.Lane(id).Crew, leaves)
+}
+
+// peerLosesStore reports whether another node has become storeless since an earlier view. It turns its readers away, and
+// franz-go heeds that only if the leader epoch is new.
+func peerLosesStore(v, earlier *routing.View) bool {
+	return slices.ContainsFunc(v.Nodes, func(m *format.Statement) bool {
+		i, known := slices.BinarySearchFunc(earlier.Nodes, m.ID, format.CompareID)
+		return m.Condition == format.Storeless && m.ID != v.Self.ID && known && earlier.Nodes[i].Condition == format.Ready
+	})
 }
 
 func (t *Ownership) raiseIfDue() {

@@ -175,3 +175,26 @@ func TestAReleaseThatIsNeverServedHoldsUpNoOther(t *testing.T) {
 		t.Fatalf("adopted from %v: %v", l.adopted, err)
 	}
 }
+
+func TestLeaderEpochsRiseWhenANodeThatMayBeAnAliasLosesTheStore(t *testing.T) {
+	for after, want := range map[time.Duration]int{time.Second: 2, time.Minute: 1} {
+		ownerships, l, now := newOwnerships(), &stubLane{}, time.Duration(0)
+		ownerships.Now = func() time.Duration { return now }
+		ownership := ownerships.Begin(0, l, &format.Holdings{})
+		obey := func(alias format.Condition, silent ...int32) {
+			v := viewWith(routing.Role{Action: routing.Keep})
+			v.Self = &format.Statement{ID: 1, Broker: 1, Condition: format.Ready}
+			v.Nodes = []*format.Statement{v.Self, {ID: 2, Broker: 2, Condition: alias}, {ID: 3, Broker: 3, Condition: format.Ready}}
+			v.Brokers, v.Silent = v.Nodes, silent
+			ownership.Obey(v)
+		}
+		obey(format.Ready)
+		obey(format.Ready, 3)
+		now += after
+		obey(format.Storeless)
+		now += time.Second
+		if obey(format.Storeless); len(l.raises) != want {
+			t.Errorf("%v after a silence, they rose %d times, want %d", after, len(l.raises), want)
+		}
+	}
+}
