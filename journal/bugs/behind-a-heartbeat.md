@@ -19,3 +19,8 @@ The history has only waits of 600 ms or more, so it shows that twice, and not in
 | Refuse a held heartbeat or commit once a later request is waiting behind it. | Not tried. It needs care, since a refusal sends franz-go looking for its coordinator, which is how it loses sessions in `refused-twice`. |
 | Count it as a cause of `late-delivery`. | Its fix would then narrow no check. |
 | **List it by itself.** | Chosen. It is expected only of franz-go groups, and only for the time that a fault held such a request, and as long again. |
+
+## Narrowed
+
+A heartbeat or commit that has waited 0.5 s now gets COORDINATOR_NOT_AVAILABLE as soon as an OffsetForLeaderEpoch is behind it. That is from the work that was set aside, which has [the figures](../set-aside/additions.md#making-way).
+Without it the check in `TestACommitThatCannotBeStoredMakesWayForAConsumersCheckOfItsPosition` takes 3.5 s. The cost is a retry of that heartbeat or commit.

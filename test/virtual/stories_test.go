@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kadm"
+	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kgo"
 	"github.com/twmb/franz-go/pkg/kmsg"
 
@@ -155,5 +156,51 @@ func TestAKilledOwnersLaneIsTakenOverOnce(t *testing.T) {
 			t.Errorf("there were %v takeovers", got)
 		}
 		load.Check()
+	})
+}
+
+// franz-go sends both on one connection, and reads the partition no further until it has the second answer.
+func TestACommitThatCannotBeStoredMakesWayForAConsumersCheckOfItsPosition(t *testing.T) {
+	virtual.Run(t, func(t *testing.T, c *virtual.Cluster) {
+		only := c.Start(1)[0]
+		c.CreateTopic(orders, 1)
+		client, broker := connect(t, c, only)
+		appendOrder(t, client)
+		commit := kmsg.NewPtrOffsetCommitRequest()
+		commit.Group = "billing"
+		topics, err := client.Admin().ListTopics(t.Context())
+		if err != nil {
+			t.Fatal(err)
+		}
+		commit.Topics = []kmsg.OffsetCommitRequestTopic{{Topic: orders, TopicID: topics[orders].ID, Partitions: []kmsg.OffsetCommitRequestTopicPartition{{}}}}
+		check := kmsg.NewPtrOffsetForLeaderEpochRequest()
+		check.Topics = []kmsg.OffsetForLeaderEpochRequestTopic{{Topic: orders, Partitions: []kmsg.OffsetForLeaderEpochRequestTopicPartition{{CurrentLeaderEpoch: -1}}}}
+		ask := func() (commitCode int16, checked time.Duration) {
+			commit.Topics[0].Partitions[0].Offset++ // the same offset again would need no write
+			committed := make(chan int16, 1)
+			go func() {
+				response, err := commit.RequestWith(t.Context(), broker)
+				if err != nil {
+					t.Error(err)
+					close(committed)
+					return
+				}
+				committed <- response.Topics[0].Partitions[0].ErrorCode
+			}()
+			time.Sleep(20 * time.Millisecond)
+			began := time.Now()
+			if response, err := check.RequestWith(t.Context(), broker); err != nil || response.Topics[0].Partitions[0].ErrorCode != 0 {
+				t.Fatalf("the check got %+v: %v", response, err)
+			}
+			return <-committed, time.Since(began)
+		}
+
+		if code, _ := ask(); code != 0 {
+			t.Errorf("a commit that was on time got %v", kerr.ErrorForCode(code))
+		}
+		c.Store.Fault(func(r virtual.Request, fate *virtual.Fate) { fate.Lost = r.Op == store.Claim })
+		if code, checked := ask(); code != kerr.CoordinatorNotAvailable.Code || checked >= 2*time.Second {
+			t.Errorf("the commit got %v, and the check took %v", kerr.ErrorForCode(code), checked)
+		}
 	})
 }

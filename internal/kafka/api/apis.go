@@ -22,7 +22,7 @@ func servedAPIs() []api {
 		{kmsg.Produce, 0, 13, appends, handler{cost: produceCost, start: (*Server).startProduce}},
 		{kmsg.Fetch, 4, 18, reads, handler{cost: fetchCost, start: (*Server).startFetch}},
 		{kmsg.ListOffsets, 1, 11, reads, asHeartbeat(weighed(withTimeout(seekTimeout, (*Server).listOffsets), (*Server).weighSeeks))},
-		{kmsg.OffsetForLeaderEpoch, 0, 4, reads, concurrent((*Server).offsetForLeaderEpoch)},
+		{kmsg.OffsetForLeaderEpoch, 0, 4, reads, checksPositions(concurrent((*Server).offsetForLeaderEpoch))},
 
 		{kmsg.InitProducerID, 0, 5, changesOrRefuses, concurrent((*Server).initProducerID)},
 		{kmsg.AddPartitionsToTxn, 0, 3, changesOrRefuses, inOrder((*Server).addPartitionsToTxn)},

@@ -14,6 +14,8 @@ import (
 	"driftlog/internal/coordinator/group"
 	"driftlog/internal/coordinator/shard"
 	"driftlog/internal/kafka/compat"
+	"driftlog/internal/log/lane"
+	"driftlog/internal/timing"
 )
 
 // groups is the coordinator, for as long as the call and its permit last.
@@ -41,11 +43,48 @@ func replyWhenStored[Answer any](s *Server, c *call, pending shard.Pending[Answe
 		return
 	}
 	c.RaiseCharge(c.Charged() + goroutineBytes)
+	blocksReads := c.blocksReads()
 	go func() {
 		ctx, cancel := c.conn.storeContext()
 		defer cancel()
+		if blocksReads != nil {
+			defer makeWay(ctx, blocksReads, cancel).Stop()
+		}
 		c.reply(respond(pending.Wait(ctx)))
 	}()
+}
+
+// makingWay are the requests that a group member repeats all the time, and retries if they are refused.
+var makingWay = []kmsg.Key{kmsg.Heartbeat, kmsg.ConsumerGroupHeartbeat, kmsg.OffsetCommit}
+
+// blocksReads is closed once a consumer waits behind this call to learn whether it may read on. It is nil for a call that makes no way.
+func (c *call) blocksReads() <-chan struct{} {
+	if !slices.Contains(makingWay, c.api.key) {
+		return nil
+	}
+	return c.conn.positionsChecked.Next()
+}
+
+// makeWay gives up early on a call that is late and blocks reads. Replies leave in order, so
+// otherwise a group whose own lane cannot write would read none of the others' partitions either.
+func makeWay(ctx context.Context, blocksReads <-chan struct{}, giveUp func()) *time.Timer {
+	return time.AfterFunc(timing.Brief, func() {
+		select {
+		case <-blocksReads:
+			giveUp()
+		case <-ctx.Done():
+		}
+	})
+}
+
+// checksPositions is for the request after whose answer a consumer reads on.
+func checksPositions(h handler) handler {
+	start := h.start
+	h.start = func(s *Server, c *call, body []byte) error {
+		c.conn.positionsChecked.Raise()
+		return start(s, c, body)
+	}
+	return h
 }
 
 // replyAfterRebalance answers a call that waits for other members, for as long as they may take.
@@ -118,6 +157,8 @@ type groupState struct {
 	committing committing
 	// lastHeartbeat is the last that the coordinator accepted, if any.
 	lastHeartbeat atomic.Pointer[acceptedHeartbeat]
+	// positionsChecked is raised by each OffsetForLeaderEpoch.
+	positionsChecked lane.Signal
 }
 
 // coordinatorError takes the outcome of a request to a coordinator, and returns the one to give.
