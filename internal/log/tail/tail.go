@@ -241,7 +241,17 @@ func (t *Tail) Overflowing(lane format.LaneID) bool {
 	t.mu.RLock()
 	defer t.mu.RUnlock()
 	n := t.needs[lane]
-	return t.neededBytes+t.expectedBytes > t.maxBytes.Load() && n != nil && t.isAboveAverage(n.bytes+n.expectedBytes)
+	return t.neededBytes+t.expectedBytes > t.roomForAppends() && n != nil && t.isAboveAverage(n.bytes+n.expectedBytes)
+}
+
+// roomForAppends leaves out the third that packing holds of what earlier owners wrote, until that is all packed.
+func (t *Tail) roomForAppends() int64 {
+	for _, n := range t.needs {
+		if n.from.Epoch < n.epoch {
+			return t.maxBytes.Load() * 2 / 3
+		}
+	}
+	return t.maxBytes.Load()
 }
 
 func (t *Tail) isAboveAverage(bytes int64) bool {

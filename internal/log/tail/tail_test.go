@@ -56,3 +56,19 @@ func TestSegmentsOnTheirWayToTheStoreTakeTheirRoomInTheTail(t *testing.T) {
 		t.Error("the last epoch's segments still have room")
 	}
 }
+
+func TestAppendsLeaveRoomForPackingWhatAnEarlierOwnerWrote(t *testing.T) {
+	const maxBytes, epoch = 60 << 20, 1
+	tail := New(nil, maxBytes, slog.New(slog.DiscardHandler))
+	tail.Begin(0, epoch, format.Position{Epoch: epoch})
+	tail.Begin(1, epoch, format.Position{Epoch: epoch - 1})
+	if tail.Expect(0, epoch, 39<<20); tail.Overflowing(0) {
+		t.Error("appends wait while over a third is free")
+	}
+	if tail.Expect(0, epoch, 41<<20); !tail.Overflowing(0) {
+		t.Error("appends take the third that the other lane reads back into")
+	}
+	if tail.NeedFrom(1, format.Position{Epoch: epoch}); tail.Overflowing(0) {
+		t.Error("appends still wait when there is nothing to read back")
+	}
+}
