@@ -13,8 +13,6 @@ import (
 )
 
 const (
-	// maxFreedPacks bounds the packs that one round of trims may free.
-	maxFreedPacks = 256
 	// headGuessBytes is enough for the head of most packs.
 	headGuessBytes = 16 << 10
 	// maxHeadsLoading bounds the gets that another chore may have to queue behind.
@@ -39,6 +37,8 @@ type Keeper struct {
 	Departed func(format.Partition) bool
 	// Ages may be nil. It is for one call of Expire at a time.
 	Ages *Ages
+	// Backlogged has Expire move the logs' starts but free no packs, since those of earlier calls are still to be buried.
+	Backlogged bool
 }
 
 // Ages is what one call of [Keeper.Expire] leaves for the next: when each partition's oldest section was packed. The pages above
@@ -72,7 +72,11 @@ func (k Keeper) Expire(ctx context.Context, h *History, logs []Log, now time.Tim
 	if k.Ages == nil || len(logs) <= few {
 		k.Ages = &Ages{}
 	}
-	all, packs, oldest := make([]format.Trim, len(logs)), map[format.PackID]bool{}, map[format.Partition]age{}
+	packs := &freeing{room: MaxFreedPacks, has: map[format.PackID]bool{}}
+	if k.Backlogged {
+		packs.room = 0
+	}
+	all, oldest := make([]format.Trim, len(logs)), map[format.Partition]age{}
 	err = k.runEach(ctx, len(logs), func(w *walk, i int) {
 		log, root := logs[i], h.Root(logs[i].Partition)
 		if root == nil {
@@ -88,13 +92,19 @@ func (k Keeper) Expire(ctx context.Context, h *History, logs []Log, now time.Tim
 		all[i] = format.Trim{Partition: log.Partition, Start: max(first.start, w.startBySize(root, log))}
 		all[i].KeptFrom = w.free(root, all[i].Start, packs)
 	})
-	k.Ages.oldest = oldest
+	if k.Ages.oldest, packs.final = oldest, true; packs.ousted {
+		err = cmp.Or(k.runEach(ctx, len(logs), func(w *walk, i int) {
+			if root := h.Root(logs[i].Partition); root != nil && all[i].KeptFrom > root.KeptFrom {
+				all[i].KeptFrom = w.free(root, all[i].Start, packs)
+			}
+		}), err)
+	}
 	for i, log := range logs {
 		if root := h.Root(log.Partition); root != nil && (all[i].Start > log.Start || all[i].KeptFrom > root.KeptFrom) {
 			trims = append(trims, all[i])
 		}
 	}
-	return trims, slices.SortedFunc(maps.Keys(packs), format.PackID.Compare), err
+	return trims, slices.SortedFunc(maps.Keys(packs.has), format.PackID.Compare), err
 }
 
 // startByAge passes the sections that have been kept for long enough. The result has a stamp only if it found one that has not.
@@ -168,36 +178,6 @@ func (w *walk) counted(root *format.Root) (refs []format.Ref, done bool) {
 		return pass
 	})
 	return refs, done
-}
-
-// free passes the sections that end by start, and adds their packs to packs while there is room.
-// A page that cannot be read is passed whole, which leaves the packs below it to a sweep.
-// With none left it goes on to start itself, which the lanes that a partition has left learn in no other way.
-func (w *walk) free(root *format.Root, start int64, packs map[format.PackID]bool) (keptFrom int64) {
-	keptFrom = root.KeptFrom
-	full := false
-	done := w.visit(root, keptFrom, func(ref format.Ref) step {
-		switch {
-		case max(ref.Base, keptFrom) >= start:
-			return stop
-		case ref.Level > format.SectionLevel && ref.End <= start && w.unreadable(root.Partition, ref):
-			keptFrom = ref.End
-			return pass
-		case ref.Level > format.SectionLevel:
-			return enter
-		case ref.End > start:
-			return stop
-		case !packs[ref.Pack] && len(packs) == maxFreedPacks:
-			full = true
-			return stop
-		}
-		keptFrom, packs[ref.Pack] = ref.End, true
-		return pass
-	})
-	if done && !full {
-		keptFrom = max(keptFrom, min(start, root.End()))
-	}
-	return keptFrom
 }
 
 // Swept is what one step of a sweep did.

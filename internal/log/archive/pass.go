@@ -279,7 +279,7 @@ func (k Keeper) Dropped(ctx context.Context, earlier, later *format.Root) (packs
 		sections = nil
 		w.visitLog(earlier, 0, func(ref format.Ref) step {
 			switch {
-			case max(ref.Base, earlier.LogFrom()) >= later.LogFrom() || len(sections) == maxFreedPacks:
+			case max(ref.Base, earlier.LogFrom()) >= later.LogFrom() || len(sections) == MaxFreedPacks:
 				return stop
 			case ref.Level > format.SectionLevel:
 				return enter

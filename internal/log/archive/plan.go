@@ -19,6 +19,9 @@ const (
 	maxGetBytes = 8 << 20
 	// getsPerShare is how many gets a replay can have under way even when memory is short.
 	getsPerShare = 3
+	// Gets that take queuedGets, beyond their bytes at slowBytesPerSecond, are waiting for their turns, as under a throttle. Having
+	// several under way then gains nothing, so a replay saves its share up for one.
+	queuedGets, slowBytesPerSecond = 400 * time.Millisecond, 10e6
 	// evenPart of the memory is shared out equally, and the rest by weight. That is averaged over weighedSections.
 	evenPart, weighedSections = 0.25, 4
 	// maxAheadBytes is how far one partition is read ahead: 400 MB/s at 150 ms a get.
@@ -27,7 +30,7 @@ const (
 	headsAhead = 16
 	// A get may bridge chunks that nobody wants, up to this fraction of those that somebody does.
 	wantedPerWasted = 8
-	// maxUnfed is how long a partition with nothing to read waits for those that are further behind.
+	// maxUnfed is how long a partition with nothing to read waits for those that are further behind, while gets are quick.
 	maxUnfed = 2 * time.Second
 	// The members of a group often have interleaved partitions, and share gets only while they
 	// are in the same pack. So a replay waits for a fellow that is up to maxLagPacks behind or out
@@ -51,6 +54,7 @@ type replay struct {
 	weight          int64 // of all its cursors
 	fetches         int
 	began, lastRead time.Time
+	lastGet         time.Time
 	maxIdle         time.Duration
 	wake            func()
 	// lacksAborts says that it has batches to give once a page or a head has come.
@@ -59,6 +63,8 @@ type replay struct {
 	heldUp      bool
 	heldUpIn    format.PackID
 	heldUpSince time.Time
+	// saving says that it waits until it has room for a whole get.
+	saving bool
 }
 
 // A cursor is a replay's place in one partition.
@@ -146,6 +152,19 @@ func (r *Reader) shareBytes(p *replay) int64 {
 
 func (r *Reader) getBytes(p *replay) int64 { return min(maxGetBytes, r.shareBytes(p)/getsPerShare) }
 
+// nextGetBytes is how large a replay's next get of old data may be, or 0 if it had better wait for more room.
+// That wait has an end, since its consumer may never take what it holds.
+func (r *Reader) nextGetBytes(p *replay, now time.Time) int64 {
+	if r.queueTime < queuedGets {
+		return r.getBytes(p)
+	}
+	whole, room := min(maxGetBytes, r.shareBytes(p)), max(0, r.shareBytes(p)-p.heldBytes)+r.getBytes(p)
+	if room < whole && now.Sub(p.lastGet) < r.patience() {
+		return 0
+	}
+	return min(whole, room)
+}
+
 // weigh changes a cursor's weight, and the sums that it is part of.
 func (r *Reader) weigh(c *cursor, change int64) {
 	c.weight, c.replay.weight, r.weight = c.weight+change, c.replay.weight+change, r.weight+change
@@ -172,7 +191,7 @@ func (r *Reader) plan(p *replay, now time.Time) {
 func (r *Reader) feedStarved(now time.Time) {
 	for len(r.starved) > 0 {
 		p := r.starved[0]
-		if c := r.neediest(p, now); c != nil && !r.feed(c, true, now) && !p.heldUp {
+		if c := r.neediest(p, now); c != nil && !r.feed(c, true, now) && !p.heldUp && !p.saving {
 			return
 		}
 		r.starved = r.starved[1:]
@@ -183,8 +202,9 @@ func (r *Reader) feedStarved(now time.Time) {
 // neediest returns the cursor to read ahead for next. It returns nil while that one waits for its
 // pack's head: others that went first would leave their neighbours behind.
 func (r *Reader) neediest(p *replay, now time.Time) (best *cursor) {
+	bearable := max(maxUnfed, min(fellowWait.At(r.queueTime), store.Patience)) // or all would go out of turn, and drift apart
 	unfedSince := func(c *cursor) time.Time {
-		if len(c.blocks) == 0 && now.Sub(c.fedAt) > maxUnfed {
+		if len(c.blocks) == 0 && now.Sub(c.fedAt) > bearable {
 			return c.fedAt
 		}
 		return now
@@ -260,11 +280,17 @@ func (r *Reader) feed(c *cursor, itsTurn bool, now time.Time) bool {
 	if r.holdKnown(c, now) {
 		return true
 	}
-	get := r.coalesce(c, now)
+	limit := r.nextGetBytes(p, now)
+	if p.saving = limit == 0; p.saving {
+		return false
+	}
+	get := r.coalesce(c, limit, now)
 	if get.lacksFellow && (p.heldUpIn != c.section.Pack || p.heldUpSince.IsZero()) {
 		p.heldUpIn, p.heldUpSince = c.section.Pack, now
 	}
-	if p.heldUp = get.lacksFellow && now.Sub(p.heldUpSince) < r.patience(); p.heldUp {
+	// Fellows may each be behind the other in some partition, and so begin one wait after another.
+	starving := len(c.blocks) == 0 && now.Sub(c.fedAt) > maxUnfed+2*r.getTime
+	if p.heldUp = get.lacksFellow && !starving && now.Sub(p.heldUpSince) < r.patience(); p.heldUp {
 		return false
 	}
 	if !itsTurn || !r.makeRoom(get.bytes, r.oldBytes(), p, now) {
@@ -274,6 +300,7 @@ func (r *Reader) feed(c *cursor, itsTurn bool, now time.Time) bool {
 		return false
 	}
 	r.start(get, c.section, now)
+	p.lastGet = now
 	return true
 }
 
@@ -306,8 +333,8 @@ type plannedGet struct {
 }
 
 // coalesce extends a get from a cursor's next chunk through its neighbours' sections.
-func (r *Reader) coalesce(first *cursor, now time.Time) (get plannedGet) {
-	wasted, limit := int64(0), r.getBytes(first.replay)
+func (r *Reader) coalesce(first *cursor, limit int64, now time.Time) (get plannedGet) {
+	var wasted int64
 	sections, start := r.reachBack(first, limit/2)
 	for _, section := range sections {
 		var takers []*cursor

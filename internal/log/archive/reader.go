@@ -62,18 +62,19 @@ type Reader struct {
 	ctx   context.Context
 	index Index
 
-	mu       sync.Mutex
-	blocks   blocks
-	replays  map[ReplayID]*replay
-	lapsed   map[ReplayID]time.Time // when each of those that were dropped last read
-	cursors  map[format.Partition][]*cursor
-	weight   int64     // of all replays
-	starved  []*replay // those that wait for memory, in the order in which they get it
-	pieces   map[place]*pieceLoad
-	getTime  time.Duration // that chunks have lately taken to come, queueing included
-	ticking  bool
-	wakes    []func() // to call once the lock is released
-	counters ReaderStats
+	mu        sync.Mutex
+	blocks    blocks
+	replays   map[ReplayID]*replay
+	lapsed    map[ReplayID]time.Time // when each of those that were dropped last read
+	cursors   map[format.Partition][]*cursor
+	weight    int64     // of all replays
+	starved   []*replay // those that wait for memory, in the order in which they get it
+	pieces    map[place]*pieceLoad
+	getTime   time.Duration // that chunks have lately taken to come, queueing included
+	queueTime time.Duration // the same, less the longest that their bytes should take
+	ticking   bool
+	wakes     []func() // to call once the lock is released
+	counters  ReaderStats
 	// livePaidUpTo is when the live gets so far would have been sent, at one every liveInterval.
 	livePaidUpTo time.Time
 }
@@ -187,7 +188,7 @@ func (r *Reader) tick() {
 			delete(r.replays, p.id)
 			r.lapsed[p.id] = p.lastRead
 			r.wake(p)
-		} else if p.heldUp {
+		} else if p.heldUp || p.saving {
 			r.plan(p, now)
 		}
 	}
@@ -368,15 +369,16 @@ func (r *Reader) loadChunks(chunks []format.Ref, class store.Class) {
 			// A copy, or the slowest partition's block would keep the whole span alive.
 			loaded[i].batches, loaded[i].err = bytes.Clone(batches), err
 		}
-		r.chunksLoaded(loading, loaded, time.Since(began))
+		r.chunksLoaded(loading, loaded, span.Length, time.Since(began))
 	}()
 }
 
-func (r *Reader) chunksLoaded(loading []*block, loaded []block, took time.Duration) {
+func (r *Reader) chunksLoaded(loading []*block, loaded []block, bytes int64, took time.Duration) {
 	r.mu.Lock()
 	defer r.unlock()
 	const getsAveraged = 8
 	r.getTime += (took - r.getTime) / getsAveraged
+	r.queueTime += (max(0, took-time.Duration(bytes)*time.Second/slowBytesPerSecond) - r.queueTime) / getsAveraged
 	for i, b := range loading {
 		if b.batches, b.err = loaded[i].batches, loaded[i].err; b.err != nil {
 			r.blocks.forget(b)

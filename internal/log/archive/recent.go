@@ -48,7 +48,7 @@ func (r *Reader) feedLive(p *replay, now time.Time) {
 		if r.locate(c); len(c.chunks) == 0 || !r.live(c.section, now) || r.holdKnown(c, now) {
 			continue
 		}
-		if get := r.coalesce(c, now); r.makeRoom(get.bytes, r.blocks.maxBytes, p, now) {
+		if get := r.coalesce(c, r.getBytes(p), now); r.makeRoom(get.bytes, r.blocks.maxBytes, p, now) {
 			r.start(get, c.section, now)
 		}
 	}

@@ -412,11 +412,12 @@ func (c *Chores) Expire(ctx context.Context) (freed int, err error) {
 	var trims []format.Trim
 	var packs []format.PackID
 	now := c.client.Time()
-	c.locked(func() { c.merged = nil })
+	var backlogged bool
+	c.locked(func() { c.merged, backlogged = nil, len(c.freed) >= archive.MaxFreedPacks })
 	damage := c.afresh(ctx, func(fresh snapshot) (err error) {
 		s = fresh
 		keeper := c.keeper(s)
-		keeper.Ages = &c.ages
+		keeper.Ages, keeper.Backlogged = &c.ages, backlogged
 		trims, packs, err = keeper.Expire(ctx, s.history, s.logs(), now)
 		return err
 	})
