@@ -2,11 +2,12 @@
 //
 // Each bug has a file, bugs/RANK-NAME.txt, and the worst has the lowest rank:
 //
-//	Harm: data, access or service
+//	Harm: data, answer, access or service
 //	Tests: the tests that may show it, parted by commas
 //	Symptom: the one symptom
 //
 //	What docs/known-issues.md tells a user: what happens, when, and what to do about it.
+//	The first sentence must stand alone, since it is the bug's line in the README.
 //
 // A listed test asserts the right behaviour, as any other does. Where it meets exactly the listed symptom, it calls Shows
 // in place of t.Error. So it may pass or show that symptom, and whatever else goes wrong still fails it.
@@ -35,6 +36,8 @@ type Harm string
 const (
 	// Data is lost, repeated or reordered.
 	Data Harm = "data"
+	// An Answer is wrong, though what is stored is whole.
+	Answer Harm = "answer"
 	// Access is given to someone who should not have it.
 	Access Harm = "access"
 	// Service is late or refused, or a node passes a limit.
@@ -54,7 +57,7 @@ type Bug struct {
 
 var (
 	bugPath = regexp.MustCompile(`^bugs/\d{3}-(.+)\.txt$`)
-	bugText = regexp.MustCompile(`^Harm: (data|access|service)\nTests: (.+)\nSymptom: (.+)\n\n((?s).+)\n$`)
+	bugText = regexp.MustCompile(`^Harm: (data|answer|access|service)\nTests: (.+)\nSymptom: (.+)\n\n((?s).+)\n$`)
 )
 
 func mustRead(files fs.FS) (bugs []Bug) {

@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 )
@@ -13,6 +14,8 @@ import (
 const (
 	root = "../.."
 	page = root + "/docs/known-issues.md"
+
+	readme, readmeHeading = root + "/README.md", "## Known issues\n"
 )
 
 const pageOpening = `# Known issues
@@ -23,14 +26,16 @@ These bugs are open, worst first. Each has a test that is expected to fail, or a
 Its file in [test/known/bugs](../test/known/bugs) names those.
 `
 
-var rewrite = flag.Bool("rewrite-page", false, "write "+page+" from bugs/")
+var rewrite = flag.Bool("rewrite-page", false, "write the page of known issues, and the README's list, from bugs/")
+
+var sections = []struct {
+	harm  Harm
+	title string
+}{{Data, "Lost, repeated or reordered data"}, {Answer, "Wrong answers"}, {Access, "Access"}, {Service, "Stalls, errors and limits"}}
 
 func TestThePageHasTheSameKnownIssues(t *testing.T) {
 	want := pageOpening
-	for _, section := range []struct {
-		harm  Harm
-		title string
-	}{{Data, "Lost, repeated or reordered data"}, {Access, "Access"}, {Service, "Stalls, errors and limits"}} {
+	for _, section := range sections {
 		want += "\n## " + section.title + "\n"
 		for _, bug := range All() {
 			if bug.Harm == section.harm {
@@ -38,25 +43,42 @@ func TestThePageHasTheSameKnownIssues(t *testing.T) {
 			}
 		}
 	}
-	if *rewrite {
-		if err := os.WriteFile(page, []byte(want), 0o644); err != nil {
-			t.Fatal(err)
-		}
-	}
-	if got, err := os.ReadFile(page); string(got) != want {
-		t.Error("docs/known-issues.md is out of date: run go test ./test/known -rewrite-page", err)
-	}
+	wantFile(t, page, want)
 }
 
-func TestTheReadmeNamesEachBugThatHarmsData(t *testing.T) {
-	readme, err := os.ReadFile(root + "/README.md")
+func TestTheReadmeEndsWithALineForEachKnownIssue(t *testing.T) {
+	text, err := os.ReadFile(readme)
 	if err != nil {
 		t.Fatal(err)
 	}
-	for _, bug := range All() {
-		if bug.Harm == Data && !strings.Contains(string(readme), "(docs/known-issues.md#"+bug.Name+")") {
-			t.Errorf("the README has no link to %s", bug.Name)
+	want, _, _ := strings.Cut(string(text), readmeHeading)
+	want += readmeHeading + "\nThese bugs are open, worst first. Each name leads to when it happens, and what to do about it.\n"
+	for _, section := range sections {
+		want += "\n**" + section.title + "**\n\n"
+		for _, bug := range All() {
+			if bug.Harm == section.harm {
+				want += fmt.Sprintf("- [%s](docs/known-issues.md#%[1]s): %s\n", bug.Name, firstSentence(bug.Issue))
+			}
 		}
+	}
+	wantFile(t, readme, want)
+}
+
+var markup, sentence = regexp.MustCompile(`\*\*|\[|\]\([^)]*\)`), regexp.MustCompile(`^.*?\.(\s|$)`)
+
+func firstSentence(markdown string) string {
+	return strings.TrimSpace(sentence.FindString(markup.ReplaceAllString(markdown, "")))
+}
+
+func wantFile(t *testing.T, name, want string) {
+	t.Helper()
+	if *rewrite {
+		if err := os.WriteFile(name, []byte(want), 0o644); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if got, err := os.ReadFile(name); string(got) != want {
+		t.Error(name, "is out of date: run go test ./test/known -rewrite-page", err)
 	}
 }
 

@@ -1,0 +1,177 @@
+//go:build synctests
+
+package virtual_test
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"testing"
+	"time"
+
+	"github.com/twmb/franz-go/pkg/kadm"
+	"github.com/twmb/franz-go/pkg/kgo"
+
+	"driftlog/test/known"
+	"driftlog/test/virtual"
+)
+
+// retentionActsWithin is what docs/retention.md promises, and a few seconds.
+const retentionActsWithin = 65 * time.Second
+
+// configure sets a topic's settings, which are given as name, value, name, value.
+func configure(t *testing.T, c *virtual.Cluster, topic string, settings ...string) {
+	t.Helper()
+	var changes []kadm.AlterConfig
+	for i := 0; i < len(settings); i += 2 {
+		changes = append(changes, kadm.AlterConfig{Name: settings[i], Value: &settings[i+1]})
+	}
+	if answers, err := c.Client().Admin().AlterTopicConfigs(t.Context(), changes, topic); err != nil || answers[0].Err != nil {
+		t.Fatal(answers, err)
+	}
+}
+
+// placingProducer sends each record to the partition that it names, as large as it is.
+func placingProducer(c *virtual.Cluster) virtual.Client {
+	return c.Client(kgo.RecordPartitioner(kgo.ManualPartitioner()), kgo.ProducerBatchCompression(kgo.NoCompression()))
+}
+
+// appendToEach appends one event to each of a topic's first partitions.
+func appendToEach(t *testing.T, producer virtual.Client, topic string, partitions int32, key string, value []byte) {
+	t.Helper()
+	var records []*kgo.Record
+	for p := range partitions {
+		records = append(records, &kgo.Record{Topic: topic, Partition: p, Key: []byte(key), Value: value})
+	}
+	if err := producer.ProduceSync(t.Context(), records...).FirstErr(); err != nil {
+		t.Fatal(err)
+	}
+}
+
+func packedBytes(t *testing.T, c *virtual.Cluster) (bytes int64) {
+	t.Helper()
+	packs, err := c.Store.Objects.List(t.Context(), "packs/", "", math.MaxInt)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, pack := range packs {
+		bytes += pack.Size
+	}
+	return bytes
+}
+
+// stillHasItsFirstEvent waits for retention to act. The topic's last event is too young to expire.
+func stillHasItsFirstEvent(t *testing.T, c *virtual.Cluster) bool {
+	t.Helper()
+	time.Sleep(retentionActsWithin)
+	records := c.ReadAll(orders)[0].Records
+	if len(records) == 0 {
+		t.Fatal("the last event has expired early")
+	}
+	return records[0].Offset == 0
+}
+
+func TestALoweredRetentionAppliesToEventsWhosePacksWereMerged(t *testing.T) {
+	virtual.Run(t, func(t *testing.T, c *virtual.Cluster) {
+		c.Start(1)
+		c.CreateTopic(orders, 1)
+		producer, began := placingProducer(c), time.Now()
+		for ; time.Since(began) < 220*time.Second; time.Sleep(time.Second) {
+			appendToEach(t, producer, orders, 1, "", nil)
+		}
+		configure(t, c, orders, "retention.ms", "150000")
+		if stillHasItsFirstEvent(t, c) {
+			known.Shows(t, "retention-after-merging", "with 150 s of retention, an event is served after %v", time.Since(began))
+		}
+	})
+}
+
+func TestEventsFromJustBeforeAStopExpireOnTime(t *testing.T) {
+	virtual.Run(t, func(t *testing.T, c *virtual.Cluster) {
+		only := c.Start(1)[0]
+		c.CreateTopic(orders, 1)
+		configure(t, c, orders, "retention.ms", "100000")
+		appendOrder(t, c.Client())
+		began := time.Now()
+		only.Stop()
+		time.Sleep(100 * time.Second)
+		only.Restart().AwaitReady()
+		appendOrder(t, c.Client())
+		if stillHasItsFirstEvent(t, c) {
+			known.Shows(t, "retention-after-downtime", "with 100 s of retention, an event is served after %v", time.Since(began))
+		}
+	})
+}
+
+func TestANewRetentionAppliesToAnOldEventThatWasCleanedWithANewOne(t *testing.T) {
+	virtual.Run(t, func(t *testing.T, c *virtual.Cluster) {
+		c.Start(1)
+		c.CreateTopic(orders, 1)
+		configure(t, c, orders, "cleanup.policy", "compact", "max.compaction.lag.ms", "1000")
+		producer, began := placingProducer(c), time.Now()
+		appendToEach(t, producer, orders, 1, "old", []byte("paid"))
+		time.Sleep(85 * time.Second)
+		appendToEach(t, producer, orders, 1, "new", []byte("paid"))
+		time.Sleep(8 * time.Second)
+		configure(t, c, orders, "cleanup.policy", "compact,delete", "retention.ms", "90000")
+		if stillHasItsFirstEvent(t, c) {
+			known.Shows(t, "retention-after-cleaning", "with 90 s of retention, an event is served after %v", time.Since(began))
+		}
+	})
+}
+
+// The topic has had a new key each second for about as long as its retention, as the changelog of a windowed store has.
+func TestPassesAreQuickOnATopicThatIsCompactedAndExpiresToo(t *testing.T) {
+	virtual.Run(t, func(t *testing.T, c *virtual.Cluster) {
+		const partitions, allowed = 16, 80 * time.Second
+		c.Start(1)
+		c.CreateTopic(orders, partitions)
+		configure(t, c, orders, "cleanup.policy", "compact,delete", "retention.ms", "180000", "max.compaction.lag.ms", "2000")
+		producer := placingProducer(c)
+		addKeysFor := func(d time.Duration) {
+			for began := time.Now(); time.Since(began) < d; time.Sleep(time.Second) {
+				appendToEach(t, producer, orders, partitions, fmt.Sprint(time.Now().UnixNano()), []byte("paid"))
+			}
+		}
+		addKeysFor(150 * time.Second)
+		appendToEach(t, producer, orders, partitions, "card", []byte("secret"))
+		appendToEach(t, producer, orders, partitions, "card", []byte("erased"))
+		addKeysFor(allowed)
+		values := map[string]int{}
+		for _, log := range c.ReadAll(orders) {
+			for _, r := range log.Records {
+				values[string(r.Value)]++
+			}
+		}
+		if values["erased"] != partitions {
+			t.Errorf("%d partitions have the key's last value", values["erased"])
+		} else if values["secret"] > 0 {
+			known.Shows(t, "windowed-pass", "%d partitions serve a value that was replaced %v ago", values["secret"], allowed)
+		}
+	})
+}
+
+func TestSpaceComesBackWhenEachPartitionKeepsOneEvent(t *testing.T) {
+	virtual.Run(t, func(t *testing.T, c *virtual.Cluster) {
+		const partitions, events, eventBytes = 8, 50, 40_000
+		only := c.Start(1)[0]
+		c.CreateTopic(orders, partitions)
+		configure(t, c, orders, "retention.ms", "-1")
+		producer, starts := placingProducer(c), kadm.Offsets{}
+		for i := range int32(partitions * events) {
+			producer.Produce(t.Context(), &kgo.Record{Topic: orders, Partition: i % partitions, Value: make([]byte, eventBytes)}, nil)
+			starts.AddOffset(orders, i%partitions, events-1, -1)
+		}
+		c.Await("the events are packed", func() bool { return packedBytes(t, c) >= partitions*events*eventBytes })
+		before := packedBytes(t, c)
+		if answers, err := producer.Admin().DeleteRecords(t.Context(), starts); errors.Join(err, answers.Error()) != nil {
+			t.Fatal(err, answers.Error())
+		}
+		only.Kill() // a new owner sweeps at once
+		only.Restart().AwaitReady()
+		time.Sleep(90 * time.Second)
+		if after := packedBytes(t, c); after >= before/2 {
+			known.Shows(t, "trimmed-sections", "packs of %d bytes still have %d, for %d of events", before, after, partitions*eventBytes)
+		}
+	})
+}
