@@ -101,8 +101,6 @@ func (m *machine) classicGroup(name string) *classic {
 	return newClassic(g)
 }
 
-func (c *classic) empty() bool { return len(c.members) == 0 && len(c.offers) == 0 }
-
 func (c *classic) listing() Listing {
 	return Listing{Group: c.name, Type: "classic", ProtocolType: c.protocolType, State: c.phase.String()}
 }
@@ -135,16 +133,6 @@ func (member *classicMember) keepAlive() {
 func (c *classic) waiting() bool { return c.joined > 0 || c.synced > 0 }
 
 func (c *classic) admitFetch(Identity) error { return nil }
-
-func (c *classic) admitCommit(from Identity, _ []Commit) error {
-	if _, err := c.currentMember(from); err != nil {
-		return err
-	}
-	if c.phase == syncing {
-		return kerr.RebalanceInProgress
-	}
-	return nil
-}
 
 func (c *classic) subscribedTopics() (map[string]bool, error) {
 	topics := map[string]bool{}
@@ -231,6 +219,15 @@ func (c *classic) withdrawOffer(id string) {
 	delete(c.offers, id)
 	c.unwatch(id)
 	c.machine.state.Put(memberKey(offerRecord, c.name, id), nil)
+}
+
+// withdrawOffers is for a group with no members that is dropped, or changes its protocol.
+func (g *group) withdrawOffers() {
+	if c, ok := g.membership.(*classic); ok {
+		for _, id := range sortedKeys(c.offers) {
+			c.withdrawOffer(id)
+		}
+	}
 }
 
 func (c *classic) tick() {

@@ -47,17 +47,12 @@ func (r CommitRequest) apply(m *machine, ticket shard.Ticket) error {
 	if anyTooLong(r.Group) { // Kafka lets old clients commit under the empty name
 		return kerr.InvalidGroupID
 	}
-	if m.groups[r.Group] == nil && r.From.Generation >= 0 {
-		return kerr.GroupIDNotFound
-	}
 	if m.hear(r.Group, r.From.Member); m.state.Swamped() || m.behind() {
 		return kerr.CoordinatorLoadInProgress
 	}
 	g := m.group(r.Group)
-	if r.From.Generation >= 0 || !g.membership.empty() {
-		if err := g.membership.admitCommit(r.From, r.Commits); err != nil {
-			return err
-		}
+	if err := g.admitCommits(plainCommit, r.From, r.Commits); err != nil {
+		return err
 	}
 	errs := make([]error, len(r.Commits))
 	for i, commit := range r.Commits {

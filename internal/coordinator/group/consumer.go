@@ -22,7 +22,9 @@ const (
 	PatientHeartbeatInterval = (timing.Request + quietTime) / 2
 
 	// revocationPatience is how long a member may be silent about a partition that it is to give up, and may never have heard of.
+	// It is then asked, by an error. claimPatience is for one that can be told of the partition again instead, which does no harm.
 	revocationPatience = 15 * time.Second
+	claimPatience      = 2 * ConsumerHeartbeatInterval
 )
 
 // consumer is a group under the ConsumerGroupHeartbeat protocol of KIP-848.
@@ -34,13 +36,21 @@ const (
 type consumer struct {
 	*group
 	roster[consumerMember]
-	held map[TopicPartition]bool // assigned to some member, or still to be revoked by one
+	held holdings
 
 	topics         map[string]topicShape // by name, as of the targets
 	nextTopicCheck time.Duration
 	// matches remembers the names that each pattern matched while matchedAt was the newest topic.
 	matches   map[string]matching
 	matchedAt format.TopicID
+}
+
+// holdings has each partition that is assigned to some member, or still to be revoked by one, with the epoch at which that member was given it.
+type holdings map[TopicPartition]int32
+
+func (h holdings) free(p TopicPartition) bool {
+	_, held := h[p]
+	return !held
 }
 
 type consumerMember struct {
@@ -65,20 +75,16 @@ type consumerMember struct {
 	// Any other is prompted at askAt, which is zero unless it is revoking. Neither is stored.
 	noticesRevocation bool
 	askAt             time.Duration
-	// While toldAgain, its answers include the partitions that it is to give up. A wait that is stored beside a revocation says so.
-	toldAgain bool
-	// storedWait is the end of such a wait as its record has it, or zero. Its watch's record is full with its session and its task.
+	// storedWait is the end of a wait that runs beside a task, as its record has it, or zero. Its watch's record is full with its session and its task.
 	storedWait time.Duration
 }
 
 func newConsumer(g *group) *consumer {
 	return &consumer{
 		group: g, roster: newRoster[consumerMember](),
-		held: map[TopicPartition]bool{}, matches: map[string]matching{},
+		held: holdings{}, matches: map[string]matching{},
 	}
 }
-
-func (c *consumer) empty() bool { return len(c.members) == 0 }
 
 func (c *consumer) waiting() bool { return false }
 
@@ -100,37 +106,24 @@ func (c *consumer) reconciled(member *consumerMember) bool {
 	return member.epoch == c.generation && len(member.assigned) == len(member.target)
 }
 
-// admitCommit also takes the previous epoch, for partitions that the member still has: a client
-// cannot help committing with it while the new one is on its way through the store.
-func (c *consumer) admitCommit(from Identity, commits []Commit) error {
-	member, err := c.activeMember(from)
-	if err != nil || from.Generation == member.epoch {
-		return err
-	}
-	for _, commit := range commits {
-		topic := c.machine.topics.TopicByID(commit.Partition.Topic)
-		if topic == nil || !member.assigned.has(TopicPartition{topic.UUID, commit.Partition.Index}) {
-			return kerr.StaleMemberEpoch
-		}
-	}
-	return nil
-}
-
 func (c *consumer) admitFetch(from Identity) error {
 	if from.Member == "" && from.Generation < 0 {
 		return nil
 	}
-	_, err := c.activeMember(from)
+	member, err := c.activeMember(from)
+	if err == nil && !member.mayHaveEpoch(from.Generation) {
+		return kerr.StaleMemberEpoch
+	}
 	return err
 }
 
-// activeMember finds who sent a request, if it knows of its epoch or the one before.
+// activeMember finds who sent a request, if it has joined and is not away.
 func (c *consumer) activeMember(from Identity) (*consumerMember, error) {
 	member := c.members[from.Member]
 	switch {
 	case member == nil:
 		return nil, kerr.UnknownMemberID
-	case !member.mayHaveEpoch(from.Generation):
+	case from.Generation <= JoinEpoch, member.epoch == AwayEpoch:
 		return nil, kerr.StaleMemberEpoch
 	}
 	return member, nil
@@ -181,10 +174,12 @@ func (c *consumer) removeMembers(members []Identity) []error {
 // hold changes what a member holds, and starts its time to revoke.
 func (c *consumer) hold(member *consumerMember, assigned, revoking Assignment) {
 	for _, p := range slices.Concat(member.assigned, member.revoking) {
-		delete(c.held, p)
+		if !assigned.has(p) && !revoking.has(p) {
+			delete(c.held, p)
+		}
 	}
-	for _, p := range slices.Concat(assigned, revoking) {
-		c.held[p] = true
+	for _, p := range assigned.filter(c.held.free) {
+		c.held[p] = c.generation
 	}
 	member.assigned, member.revoking = assigned, revoking
 	if len(revoking) > 0 {
@@ -198,7 +193,7 @@ func (c *consumer) saveMember(member *consumerMember) {
 	if member.storedWait = 0; member.waitsBesideTask() {
 		member.storedWait = member.giveUpAt
 	}
-	c.machine.state.Put(memberKey(consumerMemberRecord, c.name, member.id), encodeConsumerMember(member))
+	c.machine.state.Put(memberKey(consumerMemberRecord, c.name, member.id), c.encodeMember(member))
 }
 
 func (c *consumer) tick() {
@@ -266,26 +261,24 @@ func (c *consumer) reconcile(member *consumerMember, owned *Assignment) {
 	if mayOwn(member.revoking) {
 		return
 	}
+	letGo := len(member.revoking) > 0
+	if letGo {
+		c.hold(member, member.assigned, nil) // at once, whatever comes next: a client does not say so twice
+	}
 	surplus := member.assigned.without(member.target)
-	if member.outaskedItsWait() && !member.owesClaim && len(member.revoking) == 0 &&
-		(len(surplus) > 0 || slices.ContainsFunc(member.target, func(p TopicPartition) bool { return !c.held[p] })) {
+	if member.outaskedItsWait() && !member.owesClaim && !letGo && (len(surplus) > 0 || slices.ContainsFunc(member.target, c.held.free)) {
 		surplus = member.assigned
 	}
 	if mayOwn(surplus) {
 		if member.settlesIn(c.machine) == 0 {
 			member.noticesRevocation = owned != nil || member.informed
-			task, givenBack := member.task, owned == nil && member.owesClaim && len(member.revoking) == 0 && member.task.running()
-			if c.hold(member, member.assigned.without(surplus), surplus); givenBack {
-				member.setTask(task) // or one that never names them would have new time after each [consumer.giveBack]
-			}
+			c.hold(member, member.assigned.without(surplus), surplus)
 			member.endWait()
 		}
 		return
 	}
-	had := member.assigned
-	settles := member.slow && len(member.revoking) == 0 && member.settlesIn(c.machine) > 0
-	c.hold(member, nil, nil)
-	c.hold(member, member.target.filter(func(p TopicPartition) bool { return !c.held[p] && (!settles || had.has(p)) }), nil)
+	settles := member.slow && !letGo && member.settlesIn(c.machine) > 0
+	c.hold(member, member.target.filter(func(p TopicPartition) bool { return member.assigned.has(p) || !settles && c.held.free(p) }), nil)
 	member.epoch = c.generation
 }
 

@@ -110,6 +110,7 @@ func (c *consumer) join(r ConsumerHeartbeatRequest, ticket shard.Ticket) error {
 	if err := c.update(member, r); err != nil {
 		return err
 	}
+	c.withdrawOffers()
 	c.membership = c // an empty group may change its protocol
 	if former != nil {
 		c.remove(former)
@@ -163,12 +164,7 @@ func (c *consumer) heartbeat(member *consumerMember, r ConsumerHeartbeatRequest,
 	member.slow = r.SlowToSettle
 	if r.Owned != nil {
 		member.informed = slices.Equal(*r.Owned, member.assigned)
-		if len(member.assigned.without(*r.Owned)) == 0 && len(member.revoking.without(*r.Owned)) == 0 {
-			if member.owesClaim && len(member.revoking) > 0 {
-				member.startTask(member.rebalanceTimeout) // it could not let go of them before it had taken them
-			}
-			member.setOwesClaim(false)
-		}
+		member.noteClaim(*r.Owned)
 	}
 	if member.owesClaim && !member.task.running() {
 		member.settleFor(quietTime) // it will begin to ask when its application next polls
@@ -178,11 +174,12 @@ func (c *consumer) heartbeat(member *consumerMember, r ConsumerHeartbeatRequest,
 	if c.mayHaveMissedRevocation(member, r.Owned) {
 		// One that has heard, and whose application is busy, would not name a partition that it is about to take.
 		// So it is not asked, but told of the partition again, and of its revocation once it has settled.
-		if !member.owesClaim || !c.canTakeAny(member, member.revoking) {
+		if !c.mayYetClaim(member, member.revoking) {
 			return kerr.CoordinatorNotAvailable // a client's next heartbeat leaves nothing out
 		}
 		member.gain(len(member.revoking), member.rebalanceTimeout)
-		member.toldAgain, member.settledAt = true, c.machine.now+settlingTime
+		member.informed, member.settledAt = false, c.machine.now+settlingTime
+		c.giveBack(member)
 	}
 	sameSight := member.pattern == "" || !c.tooCostly(member.subscription) && member.subscription.equal(c.screen(member.subscription, r.MaySee))
 	if r.routine() && sameSight && r.From.Generation == member.epoch && member.informed && c.reconciled(member) {
@@ -200,6 +197,16 @@ func (c *consumer) heartbeat(member *consumerMember, r ConsumerHeartbeatRequest,
 	return nil
 }
 
+// noteClaim is for what a member says that it owns.
+func (member *consumerMember) noteClaim(owned Assignment) {
+	if member.owesClaim && len(member.assigned.without(owned)) == 0 && len(member.revoking.without(owned)) == 0 {
+		if member.task.running() {
+			member.startTask(member.rebalanceTimeout) // it could not let go of them before it had taken them
+		}
+		member.setOwesClaim(false)
+	}
+}
+
 // mayHaveMissedRevocation is for a client that has missed both a partition and its revocation. That sees no change, so it
 // acknowledges none, and the partition would have no reader until its rebalance timeout.
 func (c *consumer) mayHaveMissedRevocation(member *consumerMember, owned *Assignment) bool {
@@ -209,6 +216,8 @@ func (c *consumer) mayHaveMissedRevocation(member *consumerMember, owned *Assign
 	switch now := c.machine.now; {
 	case len(member.revoking) == 0 || member.noticesRevocation:
 		member.askAt = 0
+	case member.askAt == 0 && c.mayYetClaim(member, member.revoking):
+		member.askAt = now + claimPatience
 	case member.askAt == 0:
 		member.askAt = now + revocationPatience
 	case now >= member.askAt && owned == nil:
@@ -218,8 +227,11 @@ func (c *consumer) mayHaveMissedRevocation(member *consumerMember, owned *Assign
 	return false
 }
 
-// canTakeAny is false of partitions whose topics are gone, or which the member has stopped reading.
-func (c *consumer) canTakeAny(member *consumerMember, partitions Assignment) bool {
+// mayYetClaim is false of partitions whose topics are gone, or which the member has stopped reading.
+func (c *consumer) mayYetClaim(member *consumerMember, partitions Assignment) bool {
+	if !member.owesClaim {
+		return false
+	}
 	names := c.topicNames(member.subscription)
 	return slices.ContainsFunc(partitions.ByTopic(), func(of TopicIndexes) bool {
 		topic := c.machine.topics.TopicByUUID(of.Topic)
@@ -231,16 +243,16 @@ func (c *consumer) canTakeAny(member *consumerMember, partitions Assignment) boo
 // without having acted on anything, and leaves out those that its application will take when it next polls.
 // So does an acknowledgement of an earlier assignment, which Java may send when it has begun on the next.
 func (c *consumer) mayBeAboutToTake(member *consumerMember, r ConsumerHeartbeatRequest) bool {
-	if !member.owesClaim || r.Owned == nil {
-		return false
-	}
 	leaving := member.revoking
 	if len(leaving) == 0 {
 		leaving = member.assigned.without(member.target)
 	} else if member.noticesRevocation {
 		return false
 	}
-	return len(leaving) > 0 && !slices.ContainsFunc(leaving, r.Owned.has) && c.canTakeAny(member, leaving)
+	if r.Owned == nil { // what was given back stays, or an application that seldom polls would never see it
+		return len(member.revoking) == 0 && member.task.running() && c.mayYetClaim(member, leaving)
+	}
+	return !slices.ContainsFunc(leaving, r.Owned.has) && c.mayYetClaim(member, leaving)
 }
 
 // giveBack calls a revocation off until the member has claimed all that it holds. Its time to let go runs on.
@@ -274,7 +286,7 @@ func (c *consumer) update(member *consumerMember, r ConsumerHeartbeatRequest) (e
 	if c.empty() {
 		assigning = c.bytesToAssign(updated.subscription) // a first member is better refused than left with nothing to read
 	}
-	switch key, value := memberKey(consumerMemberRecord, c.name, member.id), encodeConsumerMember(&updated); {
+	switch key, value := memberKey(consumerMemberRecord, c.name, member.id), c.encodeMember(&updated); {
 	case c.machine.state.Backlogged() && !bytes.Equal(value, c.machine.state.Get(key)):
 		return kerr.CoordinatorLoadInProgress
 	case !c.hasRoom(c.machine.state.Growth(key, value) + assigning):
@@ -296,6 +308,8 @@ func (c *consumer) advance(member *consumerMember, r ConsumerHeartbeatRequest, t
 	if member.slow = r.SlowToSettle; gains {
 		member.gain(len(member.assigned), member.rebalanceTimeout)
 		member.setOwesClaim(true)
+	} else if r.Owned != nil {
+		member.noteClaim(*r.Owned) // it may just have lost those that it had yet to name
 	}
 	newEpoch := member.epoch != r.From.Generation
 	if newEpoch {
@@ -309,14 +323,6 @@ func (c *consumer) advance(member *consumerMember, r ConsumerHeartbeatRequest, t
 	standing := Standing{Member: member.id, Epoch: member.epoch}
 	if newEpoch || r.complete() || !member.informed || !slices.Equal(assigned, member.assigned) {
 		standing.Assignment = new(member.assigned)
-	}
-	if member.toldAgain && (len(member.revoking) == 0 || member.settlesIn(c.machine) == 0) {
-		if member.toldAgain = false; len(member.revoking) > 0 {
-			member.endWait() // or a new owner would tell it of them once more, while it lets go
-		}
-	}
-	if member.toldAgain { // no other member can have these yet
-		standing.Assignment = new(NewAssignment(slices.Concat(member.assigned, member.revoking)))
 	}
 	if standing.Assignment == nil {
 		c.machine.state.ReplySoftly(shard.Reply{Ticket: ticket, Answer: standing})

@@ -1,6 +1,10 @@
 package group
 
 import (
+	"cmp"
+	"encoding/binary"
+	"maps"
+	"slices"
 	"time"
 
 	"driftlog/internal/format"
@@ -34,7 +38,7 @@ func (c *consumer) load(kind recordKind, id string, d *format.Decoder, _ bool) {
 	if kind != consumerMemberRecord {
 		d.Fail("kind %d in a consumer group", kind)
 	}
-	member := decodeConsumerMember(d, id)
+	member := c.decodeMember(d, id)
 	if member.assignor != "" && assignors[member.assignor] == nil {
 		d.Fail("unknown assignor %q", member.assignor)
 	}
@@ -46,15 +50,16 @@ func (c *consumer) resume() {
 		member.expectQuestions(len(member.assigned) + len(member.revoking))
 		if c.machine.now < member.storedWait {
 			member.outlastsOwner, member.keepsTask, member.giveUpAt = true, true, member.storedWait
-			member.toldAgain = len(member.revoking) > 0
-			member.settleAgain()
+			if member.settleAgain(); len(member.revoking) > 0 {
+				c.giveBack(member) // an earlier build was telling it of them again
+			}
 		}
 	}
 	c.machine.state.Hold(assignmentBytes(c.topics))
 	c.wakeAt(c.nextTopicCheck)
 }
 
-func encodeConsumerMember(member *consumerMember) []byte {
+func (c *consumer) encodeMember(member *consumerMember) []byte {
 	e := beginValue()
 	e.Text(member.instance)
 	e.Text(member.rack)
@@ -66,15 +71,15 @@ func encodeConsumerMember(member *consumerMember) []byte {
 	e.Int(int64(member.epoch))
 	encodeEpochAndWait(e, member.previousEpoch, member.storedWait)
 	encodeAssignment(e, member.target)
-	encodeAssignment(e, member.assigned)
-	encodeAssignment(e, member.revoking)
+	c.held.encode(e, member.assigned)
+	c.held.encode(e, member.revoking)
 	if member.screened {
 		format.EncodeList(e, member.visible, (*format.Encoder).Text)
 	}
 	return e.Buf
 }
 
-func decodeConsumerMember(d *format.Decoder, id string) *consumerMember {
+func (c *consumer) decodeMember(d *format.Decoder, id string) *consumerMember {
 	member := &consumerMember{
 		id: id, instance: d.Text(), rack: d.Text(), client: decodeClient(d), rebalanceTimeout: decodeTimeout(d),
 		subscription: subscription{
@@ -83,7 +88,8 @@ func decodeConsumerMember(d *format.Decoder, id string) *consumerMember {
 		epoch: int32(d.Int()),
 	}
 	member.previousEpoch, member.storedWait = decodeEpochAndWait(d)
-	member.target, member.assigned, member.revoking = decodeAssignment(d), decodeAssignment(d), decodeAssignment(d)
+	unmarked := cmp.Or(member.previousEpoch, member.epoch) // the oldest that an earlier build would take commits from
+	member.target, member.assigned, member.revoking = decodeAssignment(d), c.held.decode(d, unmarked), c.held.decode(d, unmarked)
 	if member.screened = d.More(); member.screened {
 		member.visible = format.DecodeList(d, (*format.Decoder).Text)
 	}
@@ -103,21 +109,57 @@ func decodeEpochAndWait(d *format.Decoder) (epoch int32, wait time.Duration) {
 }
 
 func encodeAssignment(e *format.Encoder, a Assignment) {
-	format.EncodeList(e, a.ByTopic(), func(e *format.Encoder, topic TopicIndexes) {
-		e.Raw(topic.Topic[:])
-		format.EncodeList(e, topic.Indexes, func(e *format.Encoder, index int32) { e.Uint(uint64(index)) })
-	})
+	format.EncodeList(e, a.ByTopic(), encodeIndexes)
 }
 
 func decodeAssignment(d *format.Decoder) Assignment {
 	var partitions []TopicPartition
-	for range d.Len() {
-		topic := decodeUUID(d)
-		for _, index := range format.DecodeList(d, (*format.Decoder).Uint31) {
-			partitions = append(partitions, TopicPartition{topic, index})
+	for _, topic := range format.DecodeList(d, decodeIndexes) {
+		for _, index := range topic.Indexes {
+			partitions = append(partitions, TopicPartition{topic.Topic, index})
 		}
 	}
 	return NewAssignment(partitions)
+}
+
+// encode writes a member's partitions with their epochs, in a form that earlier builds read by [decodeAssignment].
+// Each epoch's partitions follow a mark: a topic with no partitions, whose UUID begins with that epoch.
+func (h holdings) encode(e *format.Encoder, a Assignment) {
+	byEpoch := map[int32]Assignment{}
+	for _, p := range a {
+		byEpoch[h[p]] = append(byEpoch[h[p]], p)
+	}
+	var topics []TopicIndexes
+	for _, epoch := range slices.Sorted(maps.Keys(byEpoch)) {
+		var mark TopicIndexes
+		binary.BigEndian.PutUint32(mark.Topic[:], uint32(epoch))
+		topics = append(append(topics, mark), byEpoch[epoch].ByTopic()...)
+	}
+	format.EncodeList(e, topics, encodeIndexes)
+}
+
+// decode adds a member's partitions. The epoch is for those that an earlier build has written, with no mark.
+func (h holdings) decode(d *format.Decoder, epoch int32) Assignment {
+	var partitions []TopicPartition
+	for _, topic := range format.DecodeList(d, decodeIndexes) {
+		if len(topic.Indexes) == 0 {
+			epoch = int32(binary.BigEndian.Uint32(topic.Topic[:]))
+		}
+		for _, index := range topic.Indexes {
+			p := TopicPartition{topic.Topic, index}
+			h[p], partitions = epoch, append(partitions, p)
+		}
+	}
+	return NewAssignment(partitions)
+}
+
+func encodeIndexes(e *format.Encoder, topic TopicIndexes) {
+	e.Raw(topic.Topic[:])
+	format.EncodeList(e, topic.Indexes, func(e *format.Encoder, index int32) { e.Uint(uint64(index)) })
+}
+
+func decodeIndexes(d *format.Decoder) TopicIndexes {
+	return TopicIndexes{decodeUUID(d), format.DecodeList(d, (*format.Decoder).Uint31)}
 }
 
 func decodeUUID(d *format.Decoder) (uuid [16]byte) {

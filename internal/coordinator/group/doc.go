@@ -13,7 +13,7 @@
 // # Where to start
 //
 // machine.go is the core, with group.go, commits.go and admin.go; records.go is what it stores.
-// pending.go has the offsets that wait for a transaction's outcome, and parts.go what is said about them.
+// committer.go says who may commit. pending.go has the offsets that wait for a transaction's outcome, and parts.go what is said about them.
 // watch.go has members' deadlines, and clock.go the time that they lie on.
 // classic*.go are the protocol of JoinGroup and SyncGroup, and consumer*.go with assignors.go the
 // newer one of KIP-848. coordinator.go is the way in.

@@ -34,6 +34,8 @@ func newRoster[Member any]() roster[Member] {
 	return roster[Member]{members: map[string]*Member{}, instances: map[string]string{}}
 }
 
+func (r roster[Member]) empty() bool { return len(r.members) == 0 }
+
 // member finds who sent a request, of whatever generation.
 func (r roster[Member]) member(from Identity) (*Member, error) {
 	id, static := r.instances[from.Instance]
@@ -114,13 +116,14 @@ type group struct {
 
 // A membership is the part of a group that depends on its protocol.
 type membership interface {
-	// empty means that there is no member, and no record of one.
+	// empty means that there is no member. An id that was only offered is none.
 	empty() bool
 	// tick acts on the deadlines that have passed. It must show the rest to group.passed.
 	tick()
 	// waiting means that a member's request is being kept until the others have done their part.
 	waiting() bool
-	admitCommit(from Identity, commits []Commit) error
+	// admitMember is the part of [group.admitCommits] that depends on the protocol.
+	admitMember(kind commitKind, from Identity, commits []Commit) error
 	admitFetch(from Identity) error
 	// removeMembers returns an error, or nil, for each.
 	removeMembers([]Identity) []error
@@ -243,6 +246,7 @@ func (g *group) wakeAt(deadline time.Duration) {
 
 // drop deletes an empty group with its commits.
 func (g *group) drop() {
+	g.withdrawOffers()
 	g.dropCommits(func(format.Partition) bool { return true })
 	g.machine.state.Put(groupKey(g.name), nil)
 	delete(g.machine.groups, g.name)

@@ -46,8 +46,8 @@ func (r PendRequest) apply(m *machine, ticket shard.Ticket) error {
 	}
 	m.hear(r.Group, r.From.Member)
 	g := m.group(r.Group)
-	if err := g.admitPending(r.From, r.Commits); err != nil {
-		return err
+	if err := g.admitCommits(transactionalCommit, r.From, r.Commits); err != nil {
+		return asProducersRefusal(err)
 	}
 	p := g.parts[r.Producer]
 	if p != nil && p.inherited && !p.enlisted {
@@ -73,22 +73,12 @@ func (r PendRequest) apply(m *machine, ticket shard.Ticket) error {
 	return nil
 }
 
-// admitPending fences a member that has lost its partitions (KIP-447). A producer that names no member is not checked.
-func (g *group) admitPending(from Identity, commits []Commit) error {
-	if from == (Identity{Generation: NoGeneration}) {
-		return nil
-	}
-	if g.machine.groups[g.name] == nil {
+// asProducersRefusal is for a refusal of who sent offsets. Producers know only one error for a generation that is not current.
+func asProducersRefusal(err error) error {
+	if errors.Is(err, kerr.GroupIDNotFound) || errors.Is(err, kerr.RebalanceInProgress) || errors.Is(err, kerr.StaleMemberEpoch) {
 		return kerr.IllegalGeneration
 	}
-	switch err := g.membership.admitCommit(from, commits); {
-	case errors.Is(err, kerr.RebalanceInProgress) && from.Generation == g.generation:
-		return nil
-	case errors.Is(err, kerr.RebalanceInProgress), errors.Is(err, kerr.StaleMemberEpoch):
-		return kerr.IllegalGeneration
-	default:
-		return err
-	}
+	return err
 }
 
 // openPart returns nil if there is no room for one.
