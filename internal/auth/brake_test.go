@@ -68,17 +68,9 @@ func TestAWrongPasswordOverHTTPIsReported(t *testing.T) {
 	}
 }
 
-// flood has a pair's wrong guesses all checked at once.
+// flood leaves a pair owing for so many wrong guesses.
 func (b *brake) flood(user, host string, guesses int) {
-	var tells []func(bool)
-	for range guesses {
-		if tell, err := b.await(context.Background(), user, host); err == nil {
-			tells = append(tells, tell)
-		}
-	}
-	for _, tell := range tells {
-		tell(true)
-	}
+	b.change(b.key(user, host), func(a *account) { a.paidAt += time.Duration(guesses) * guessInterval })
 }
 
 func TestAStrangerWhoGuessesForManyNamesBrakesNobodyElsewhere(t *testing.T) {
@@ -89,16 +81,18 @@ func TestAStrangerWhoGuessesForManyNamesBrakesNobodyElsewhere(t *testing.T) {
 			b.flood(strconv.Itoa(i), "10.6.6.6", 2*freeGuesses)
 		}
 		for i := range names {
-			if _, err := b.await(t.Context(), strconv.Itoa(i), host); err != nil {
+			if tell, err := b.await(t.Context(), strconv.Itoa(i), host); err != nil {
 				braked++
+			} else {
+				tell(false)
 			}
 		}
 		if braked > 0 {
 			t.Errorf("%d of %d users at another address are refused", braked, names)
 		}
-		time.Sleep(maxBrakeDebt)
-		if b.flood("ann", host, 1); len(b.paidAt) != 1 {
-			t.Errorf("%d accounts are still kept", len(b.paidAt))
+		time.Sleep(2 * freeGuesses * guessInterval)
+		if b.flood("ann", host, 1); len(b.accounts) != 1 {
+			t.Errorf("%d accounts are still kept", len(b.accounts))
 		}
 	})
 }
@@ -110,7 +104,10 @@ func TestLoginsThatGiveUpWaitingDoNotKeepTheBrakeOn(t *testing.T) {
 		var err error
 		for end := time.Now().Add(2 * maxBrakeWait); time.Now().Before(end); time.Sleep(guessInterval / 4) {
 			ctx, cancel := context.WithTimeout(t.Context(), guessInterval/4)
-			_, err = b.await(ctx, "ann", host)
+			var tell func(bool)
+			if tell, err = b.await(ctx, "ann", host); err == nil {
+				tell(false)
+			}
 			cancel()
 		}
 		if err != nil {
@@ -129,7 +126,83 @@ func TestAGuesserAtAUsersOwnAddressDoesNotKeepItOut(t *testing.T) {
 		} else if err != nil {
 			t.Error(err)
 		}
-		time.Sleep(maxBrakeDebt)
+		time.Sleep(2 * freeGuesses * guessInterval)
 		r.ann()
 	})
+}
+
+// together has so many logins arrive while every hasher is busy, and counts their outcomes.
+func together(t *testing.T, g *Guard, logins int, logIn func(i int) error) (admitted, wrong int64) {
+	var hashers int64
+	for g.hashers.TryAcquire(1) {
+		hashers++
+	}
+	var all sync.WaitGroup
+	for i := range logins {
+		all.Go(func() {
+			switch err := logIn(i); {
+			case err == nil:
+				atomic.AddInt64(&admitted, 1)
+			case errors.Is(err, ErrLoginFailed):
+				atomic.AddInt64(&wrong, 1)
+			case !errors.Is(err, errBraked):
+				t.Error(err)
+			}
+		})
+	}
+	synctest.Wait()
+	g.hashers.Release(hashers)
+	all.Wait()
+	return admitted, wrong
+}
+
+func TestGuessesThatComeTogetherAreBrakedHoweverTheyLogIn(t *testing.T) {
+	byPlain := func(g *Guard) error {
+		_, _, err := g.BeginLogin(Plain, host)(context.Background(), []byte("\x00ann\x00guess"))
+		return err
+	}
+	byScram := func(g *Guard) error {
+		step := g.BeginLogin(ScramSHA256, host)
+		step(context.Background(), []byte("n,,n=ann,r=abc"))
+		_, _, err := step(context.Background(), []byte("c=biws,r=abc,p=AAAA"))
+		return err
+	}
+	byHTTP := func(g *Guard) error {
+		req := httptest.NewRequest("GET", "/", nil)
+		req.RemoteAddr = host + ":1234"
+		req.SetBasicAuth("ann", "guess")
+		_, err := g.byRequest(req)
+		return err
+	}
+	for name, ways := range map[string][]func(*Guard) error{"PLAIN": {byPlain}, "SCRAM": {byScram}, "HTTP": {byHTTP}, "all": {byPlain, byScram, byHTTP}} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				r, began := newRig(t), time.Now()
+				_, wrong := together(t, r.Guard, 5*freeGuesses, func(i int) error { return ways[i%len(ways)](r.Guard) })
+				if allowed := freeGuesses + int64(time.Since(began)/guessInterval); wrong < freeGuesses || wrong > allowed {
+					t.Errorf("%d guesses were checked in %v, where %d are allowed", wrong, time.Since(began), allowed)
+				}
+			})
+		})
+	}
+}
+
+func TestACrowdWithTheRightPasswordIsNotBraked(t *testing.T) {
+	for _, stale := range []int{0, freeGuesses - 1} {
+		synctest.Test(t, func(t *testing.T) {
+			const crowd = 30 * freeGuesses
+			r, began := newRig(t), time.Now()
+			admitted, _ := together(t, r.Guard, stale+crowd, func(i int) error {
+				given := password
+				if i < stale {
+					given = "the last one"
+				}
+				_, err := r.ByPassword(t.Context(), "ann", given, host)
+				return err
+			})
+			if admitted != crowd || time.Since(began) > failureDelay {
+				t.Errorf("beside %d with a wrong password, %d of %d got in, in %v", stale, admitted, crowd, time.Since(began))
+			}
+		})
+	}
 }
