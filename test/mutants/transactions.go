@@ -143,9 +143,9 @@ var transactionMutants = []mutant{
 		with: "//",
 	},
 	{
-		name: "transactions: take offsets from a member that has been replaced", file: "coordinator/group/pending.go",
-		text: "if from == (Identity{Generation: NoGeneration}) {",
-		with: "if true {",
+		name: "transactions: take offsets from a member that has been replaced", file: "coordinator/group/committer.go",
+		text: " && from == Identity{Generation: NoGeneration}:",
+		with: ":",
 	},
 	{
 		name: "transactions: give a stable offset while another is pending", file: "coordinator/group/commits.go",

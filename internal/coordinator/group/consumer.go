@@ -272,7 +272,10 @@ func (c *consumer) reconcile(member *consumerMember, owned *Assignment) {
 	if mayOwn(surplus) {
 		if member.settlesIn(c.machine) == 0 {
 			member.noticesRevocation = owned != nil || member.informed
-			c.hold(member, member.assigned.without(surplus), surplus)
+			task := member.task
+			if c.hold(member, member.assigned.without(surplus), surplus); task.running() && !member.owesClaim {
+				member.setTask(task) // which began again with its claim, and does so only once
+			}
 			member.endWait()
 		}
 		return
