@@ -139,3 +139,6 @@ T transactions, H a hang, S security, M memory, P a promise of time, and C a tes
 | [held-for-an-owner](held-for-an-owner.md) | Fetches wait behind lookups that are held for an owner |
 | [slow-start-without-deletes](slow-start-without-deletes.md) | A member took 14 s to join again after all nodes were replaced |
 | [late-after-a-kill](late-after-a-kill.md) | librdkafka read 4 ms late after a kill |
+| [who-may-commit](who-may-commit.md) | Transactions had a rule of their own for who may commit |
+| [forgotten-acknowledgement](forgotten-acknowledgement.md) | A KIP-848 group did not settle until its rebalance timeout |
+| [guessing-at-once](guessing-at-once.md) | Wrong passwords that came together were all checked |
