@@ -128,25 +128,28 @@ func TestPassesAreQuickOnATopicThatIsCompactedAndExpiresToo(t *testing.T) {
 		c.CreateTopic(orders, partitions)
 		configure(t, c, orders, "cleanup.policy", "compact,delete", "retention.ms", "180000", "max.compaction.lag.ms", "2000")
 		producer := placingProducer(c)
-		addKeysFor := func(d time.Duration) {
+		addKeysFor := func(d time.Duration) (added int64) {
 			for began := time.Now(); time.Since(began) < d; time.Sleep(time.Second) {
 				appendToEach(t, producer, orders, partitions, fmt.Sprint(time.Now().UnixNano()), []byte("paid"))
+				added++
 			}
+			return added
 		}
-		addKeysFor(150 * time.Second)
+		replacedAt := addKeysFor(150 * time.Second)
 		appendToEach(t, producer, orders, partitions, "card", []byte("secret"))
 		appendToEach(t, producer, orders, partitions, "card", []byte("erased"))
 		addKeysFor(allowed)
-		values := map[string]int{}
-		for _, log := range c.ReadAll(orders) {
-			for _, r := range log.Records {
-				values[string(r.Value)]++
+		uncleaned := 0
+		for p := range int32(partitions) { // not from the start, which is expiring
+			reader := c.Client(kgo.ConsumePartitions(map[string]map[int32]kgo.Offset{orders: {p: kgo.NewOffset().At(replacedAt)}}))
+			if records := reader.PollFetches(t.Context()).Records(); len(records) == 0 || string(records[0].Key) != "card" {
+				t.Errorf("partition %d has lost the key", p)
+			} else if string(records[0].Value) == "secret" {
+				uncleaned++
 			}
 		}
-		if values["erased"] != partitions {
-			t.Errorf("%d partitions have the key's last value", values["erased"])
-		} else if values["secret"] > 0 {
-			known.Shows(t, "windowed-pass", "%d partitions serve a value that was replaced %v ago", values["secret"], allowed)
+		if uncleaned > 0 {
+			known.Shows(t, "windowed-pass", "%d partitions serve a value that was replaced over %v ago", uncleaned, allowed)
 		}
 	})
 }
