@@ -35,6 +35,11 @@ type Catalog struct {
 	snapshot atomic.Pointer[Snapshot]
 	mu       sync.Mutex // held to replace the snapshot
 
+	// listed says that the first reading is done, and metUncopied that it met a slot which has no copy.
+	listed, metUncopied atomic.Bool
+	// expected is the catalog's least length. lostBy is its length with the last slot that was found lost.
+	expected, lostBy atomic.Int64
+
 	recent recentChanges
 
 	refreshes rounds[struct{}]
@@ -112,7 +117,12 @@ func (c *Catalog) Commit(ctx context.Context, plans []Plan) (outcomes []error) {
 // claimSlot claims the next slot for as many of the plans as it holds, and returns their outcomes.
 // Winning it shows that they saw the newest catalog; if there is nothing to write, a refresh has to.
 func (c *Catalog) claimSlot(ctx context.Context, plans []Plan) []error {
-	for fresh := false; ; fresh = true {
+	for fresh := !c.listed.Load() || c.Short(); ; fresh = true {
+		if fresh {
+			if err := c.ReadToEnd(ctx); err != nil {
+				return slices.Repeat([]error{err}, len(plans))
+			}
+		}
 		base := c.Snapshot()
 		slot, refusals := c.propose(base, plans, format.NewNonce())
 		worthWriting := slices.Contains(refusals, nil) && (len(slot.Changes) > 0 || int(slot.Lanes) > base.Lanes())
@@ -120,16 +130,12 @@ func (c *Catalog) claimSlot(ctx context.Context, plans []Plan) []error {
 			return refusals
 		}
 		if worthWriting {
-			claim := store.Request{Op: store.Claim, Class: store.Flush, Key: format.CatalogKey(slot.Slot), Body: [][]byte{slot.Encode()}}
-			if result := store.Do(ctx, c.client, claim); result.Won {
+			if won, err := c.writeSlot(ctx, slot); won {
 				c.won(base, slot)
 				return refusals
-			} else if result.Err != nil {
-				return slices.Repeat([]error{result.Err}, len(plans))
+			} else if err != nil {
+				return slices.Repeat([]error{err}, len(plans))
 			}
-		}
-		if err := c.ReadToEnd(ctx); err != nil {
-			return slices.Repeat([]error{err}, len(plans))
 		}
 	}
 }
@@ -146,7 +152,7 @@ func (c *Catalog) won(base *Snapshot, slot *format.CatalogSlot) {
 
 // ReadToEnd is one round of Refresh.
 func (c *Catalog) ReadToEnd(ctx context.Context) error {
-	if c.Snapshot().Slots() == 0 {
+	if !c.listed.Load() {
 		return c.readAfresh(ctx)
 	}
 	return c.readForward(ctx, 1)
@@ -155,36 +161,18 @@ func (c *Catalog) ReadToEnd(ctx context.Context) error {
 // readForward reads twice as far each time, until it finds an empty slot.
 func (c *Catalog) readForward(ctx context.Context, width int) error {
 	for ; ; width = min(2*width, maxReadAhead) {
-		base := c.Snapshot()
-		slots, err := readSlots(ctx, c.client, store.Flush, base.Slots(), width)
+		base, expected := c.Snapshot(), c.expected.Load()
+		slots, err := c.readSlots(ctx, store.Flush, base.Slots(), width)
 		if err == nil && len(slots) > 0 {
 			err = c.advance(base, slots...)
 		}
-		if err != nil || len(slots) < width {
+		if err != nil {
 			return err
 		}
-	}
-}
-
-// readSlots reads up to count slots side by side, and stops at the first that is empty.
-func readSlots(ctx context.Context, client store.Client, class store.Class, from int64, count int) ([]*format.CatalogSlot, error) {
-	var pending []store.Pending
-	for i := range int64(count) {
-		pending = append(pending, client.Start(ctx, store.Request{Op: store.Get, Class: class, Key: format.CatalogKey(from + i)}))
-	}
-	var slots []*format.CatalogSlot
-	for i, p := range pending {
-		result := p.Wait()
-		if result.Err != nil || result.Absent() {
-			return slots, result.Err
+		if len(slots) < width {
+			return c.checkEnd(base.Slots()+int64(len(slots)), expected)
 		}
-		slot, err := store.Decode(result, format.DecodeCatalogSlot)
-		if err != nil {
-			return slots, format.InObject(format.CatalogKey(from+int64(i)), err)
-		}
-		slots = append(slots, slot)
 	}
-	return slots, nil
 }
 
 func (c *Catalog) advance(base *Snapshot, slots ...*format.CatalogSlot) error {

@@ -21,12 +21,15 @@ const (
 func (c *Catalog) readAfresh(ctx context.Context) error {
 	newest := readCheckpoint(ctx, store.Impatient(c.client))
 	c.leap(newest)
-	err := c.readForward(ctx, min(int(newest.Slots())+1, slotsPerCheckpoint))
-	// The node that should have written one has died, or what it wrote cannot be read.
-	if c.Snapshot().Slots() > newest.Slots()+slotsPerCheckpoint {
+	if err := c.readAndList(ctx, min(int(newest.Slots())+1, slotsPerCheckpoint)); err != nil {
+		return err
+	}
+	c.listed.Store(true)
+	// The node that should have written one has died, or what it wrote cannot be read. Or one must stand in for copies.
+	if c.Snapshot().Slots() > newest.Slots()+slotsPerCheckpoint || c.metUncopied.Load() {
 		c.checkpointSoon()
 	}
-	return err
+	return nil
 }
 
 // readCheckpoint returns the newest that the store serves and that is sound, or else the empty catalog.

@@ -17,8 +17,8 @@ const (
 	blockLife = 5 * time.Minute
 )
 
-// ProducerIDs hands out ids from blocks that it claims in the store. Claims are never deleted,
-// so no id is given out twice, whatever happens to the node.
+// ProducerIDs hands out ids from blocks that it claims in the store. Claims are never deleted, and each has a copy,
+// so no id is given out twice, whatever happens to the node or to any one object.
 type ProducerIDs struct {
 	client store.Client
 	// These are used only in a round.
@@ -58,15 +58,8 @@ func (p *ProducerIDs) handOut(ctx context.Context, ids []*int64) []error {
 }
 
 // claimBlock takes a block after the newest. Nodes that lose spread out, so that many can start at once.
-func claimBlock(ctx context.Context, client store.Client) (block int64, err error) {
-	listing := store.Request{Op: store.List, Class: store.Flush, Key: format.IDBlocksPrefix, Limit: 1}
-	newest, err := store.FirstWanted(ctx, client, listing, store.Do(ctx, client, listing), func(key string) bool {
-		_, stray := format.ParseIDBlockKey(key)
-		return stray == nil
-	})
-	if newest != nil {
-		block, err = format.ParseIDBlockKey(newest.Key)
-	}
+func claimBlock(ctx context.Context, client store.Client) (int64, error) {
+	block, err := newestBlock(ctx, client)
 	if err != nil {
 		return 0, err
 	}
@@ -74,8 +67,33 @@ func claimBlock(ctx context.Context, client store.Client) (block int64, err erro
 		nonce := format.NewNonce()
 		block += 1 + int64(nonce[0])%spread
 		claim := store.Request{Op: store.Claim, Class: store.Flush, Key: format.IDBlockKey(block), Body: [][]byte{format.EncodeIDBlock(nonce)}}
-		if result := store.Do(ctx, client, claim); result.Won || result.Err != nil {
+		result := store.Do(ctx, client, claim)
+		if claim.Key = format.IDBlockCopyKey(block); result.Won {
+			result = store.Do(ctx, client, claim)
+		}
+		if result.Won || result.Err != nil {
 			return block, result.Err
 		}
 	}
+}
+
+// newestBlock is the highest that has a claim or the copy of one, or else 0.
+func newestBlock(ctx context.Context, client store.Client) (newest int64, err error) {
+	var requests []store.Request
+	var listings []store.Pending
+	for _, prefix := range []string{format.IDBlocksPrefix, format.IDBlockCopiesPrefix} {
+		request := store.Request{Op: store.List, Class: store.Flush, Key: prefix, Limit: 1}
+		requests, listings = append(requests, request), append(listings, client.Start(ctx, request))
+	}
+	for i, request := range requests {
+		_, err := store.FirstWanted(ctx, client, request, listings[i].Wait(), func(key string) bool {
+			block, stray := format.ParseIDBlockKey(format.OriginalOf(key))
+			newest = max(newest, block)
+			return stray == nil
+		})
+		if err != nil {
+			return 0, err
+		}
+	}
+	return newest, nil
 }

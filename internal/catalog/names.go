@@ -83,7 +83,7 @@ func (c *Catalog) scanForDeletion(ctx context.Context, name string, count int64)
 
 // readPast reads slots that are known to exist.
 func (c *Catalog) readPast(ctx context.Context, from int64, count int) ([]*format.CatalogSlot, error) {
-	slots, err := readSlots(ctx, c.client, store.Live, from, count)
+	slots, err := c.readSlots(ctx, store.Live, from, count)
 	if err == nil && len(slots) < count {
 		err = format.InObject(format.CatalogKey(from+int64(len(slots))), format.Damaged("missing"))
 	}

@@ -13,25 +13,24 @@ type Source func(ctx context.Context, slot int64) ([]byte, error)
 
 // ReadSlot is the Source that asks the store.
 func (c *Catalog) ReadSlot(ctx context.Context, slot int64) ([]byte, error) {
-	result := store.Do(ctx, c.client, store.Request{Op: store.Get, Class: store.Flush, Key: format.CatalogKey(slot)})
-	if result.Absent() {
-		return nil, nil
+	stored, err := startRead(ctx, c.client, store.Flush, slot).wait()
+	if stored == nil {
+		return nil, err
 	}
-	object, err := result.Bytes()
-	if err == nil && len(object) == 0 {
-		return nil, format.InObject(format.CatalogKey(slot), format.Damaged("has no bytes"))
-	}
-	return object, err
+	return stored.object, nil
 }
 
 // Confirm reads on from a source until it finds the end, and returns a moment at which the store had no slot that the snapshot lacks.
 // Unlike Refresh it waits for no earlier read, which may be stuck.
 func (c *Catalog) Confirm(ctx context.Context, read Source, now func() time.Duration) (asOf time.Duration, err error) {
 	for {
-		base, asked := c.Snapshot(), now()
+		base, expected, asked := c.Snapshot(), c.expected.Load(), now()
 		object, err := read(ctx, base.Slots())
-		if err != nil || len(object) == 0 {
-			return asked, err
+		if err != nil {
+			return 0, err
+		}
+		if len(object) == 0 {
+			return asked, c.checkEnd(base.Slots(), expected)
 		}
 		slot, err := format.DecodeCatalogSlot(object)
 		if err == nil {

@@ -2,7 +2,8 @@
 // the users and ACLs, the cluster's settings, and the write version.
 //
 // The catalog is one chain of slots that any node extends by put-if-absent. Slots are never
-// deleted, so a slot that is empty is the end, and what a node knows is always a prefix of the truth.
+// deleted, and what a node knows is always a prefix of the truth. An empty slot is the end, unless the store
+// has lost it: slots.go keeps a copy of each, and end.go says what else is asked.
 // Checkpoints spare a new node most of the reading, and nothing else depends on them.
 package catalog
 

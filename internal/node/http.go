@@ -138,7 +138,7 @@ func (n *Node) readyz(w http.ResponseWriter, r *http.Request) {
 	case time.Since(health.Reached) > store.GiveUp.At(health.Latency): // a node that is awake asks something every second
 		http.Error(w, "the store has answered nothing recent, as after a pause", http.StatusServiceUnavailable)
 	case n.metadata.InDoubt():
-		n.unready(w, metadata.ErrInDoubt.Error())
+		n.unready(w, n.keys.InText(cmp.Or(n.catalog.Lost(), metadata.ErrInDoubt).Error()))
 	// A deserted node stays ready: a load balancer that sends it clients is how it learns that they can come.
 	case n.cluster.View().Fitness.Stuck, n.cluster.View().Self.Condition == format.Slow, n.cluster.View().LacksRoom:
 		http.Error(w, cmp.Or(monitor.Trouble(n.cluster.View()), "stuck"), http.StatusServiceUnavailable)

@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"time"
 
 	"driftlog/internal/auth"
 	"driftlog/internal/cluster/storecheck"
@@ -19,7 +20,7 @@ import (
 // joinParts fills in the parts that need the cluster. Nothing runs yet.
 func (n *Node) joinParts() {
 	n.metadata.Cluster = n.cluster
-	n.admin = metadata.Admin{Catalog: n.catalog, Cluster: n.cluster, Logger: n.logger}
+	n.admin = metadata.Admin{Catalog: n.catalog, Cluster: n.cluster, Logger: n.logger, Began: time.Now(), FoundLanes: n.catalog.Snapshot().Lanes()}
 	n.clock = storecheck.Clock{Cluster: n.cluster, Store: n.store}
 	n.images = replica.Images{Cluster: n.cluster, Replicas: n.replicas, Logger: n.logger}
 	n.owners = forward.Owners{View: n.cluster.View, Mesh: n.cluster.Mesh, OwnLane: n.reads.Owner, Lookup: n.reads.Lookup}

@@ -428,6 +428,7 @@ func TestVerifyRejectsABaseInATopicThatWasNeverCompacted(t *testing.T) {
 		r.must(err)
 		clear(slot.Changes[len(slot.Changes)-1].Overrides)
 		r.must(r.bucket.Put(r.Context(), format.CatalogKey(0), [][]byte{slot.Encode()}))
+		r.must(r.bucket.Put(r.Context(), format.CatalogCopyKey(0), [][]byte{slot.Encode()}))
 		if problems := r.verify().Problems; len(problems) != 1 || !strings.Contains(problems[0].Reason, "never compacted") {
 			r.Fatalf("%+v", problems)
 		}

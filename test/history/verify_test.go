@@ -121,7 +121,7 @@ func TestVerifyNamesAMissingObjectAndTheOffsetsThatItHeld(t *testing.T) {
 			r.must(r.bucket.Delete(r.Context(), []string{key}))
 			switch {
 			case key == ownSeal: // the next owner writes another
-			case slices.Contains(inFlightTogether, key): // nothing later shows that they ever landed
+			case slices.Contains(inFlightTogether, key), strings.HasPrefix(key, format.CatalogCopiesPrefix): // nothing later shows that they ever landed
 				if report := r.verify(); len(report.Doubts) != 1 || !strings.Contains(report.Doubts[0], key) {
 					r.Errorf("without %s: %+v", key, report)
 				}

@@ -145,7 +145,7 @@ func must[T any](decoded T, err error) T {
 // landed is told of every put that takes effect.
 func (t *truth) landed(key string, object []byte) {
 	switch kind, _, _ := format.Peek(object); {
-	case kind == format.KindCatalog:
+	case kind == format.KindCatalog && key == format.OriginalOf(key):
 		t.catalogGrew(must(format.DecodeCatalogSlot(object)))
 	case kind == format.KindSpill:
 		t.count(producersSpilled, true)

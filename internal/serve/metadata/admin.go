@@ -29,6 +29,9 @@ type Admin struct {
 	Catalog *catalog.Catalog
 	Cluster *cluster.Cluster
 	Logger  *slog.Logger
+	// Began is when the node first read the catalog, and FoundLanes how many lanes that had.
+	Began      time.Time
+	FoundLanes int
 
 	stuckLanes atomic.Value // of that type
 }
@@ -107,7 +110,7 @@ func (a *Admin) ConfigureCluster(ctx context.Context, edit func(map[string]strin
 }
 
 func (a *Admin) change(ctx context.Context, plan catalog.Plan, dryRun bool) error {
-	if dryRun {
+	if a.hearWitnesses(ctx); dryRun {
 		return a.Catalog.Check(ctx, plan)
 	}
 	err := a.Catalog.Change(ctx, plan)
@@ -173,6 +176,7 @@ func (a *Admin) awaitLanes(ctx context.Context, wait time.Duration, stuck stuckL
 // OpenLanes adds lanes to the catalog whenever the view asks.
 func (a *Admin) OpenLanes(ctx context.Context) {
 	for a.Cluster.Await(ctx, func(v *routing.View) bool { return v.Open }) {
+		a.hearWitnesses(ctx)
 		if err := a.Catalog.Change(ctx, nil); err != nil && ctx.Err() == nil {
 			a.Logger.Warn("cannot open a lane", "err", err)
 		}
@@ -182,6 +186,7 @@ func (a *Admin) OpenLanes(ctx context.Context) {
 
 // ChangePolicy implements [auth.Keeper]. It returns once the nodes enforce the change.
 func (a *Admin) ChangePolicy(ctx context.Context, plan func(*auth.Policy) format.AccessChange) error {
+	a.hearWitnesses(ctx)
 	err := a.Catalog.ChangePolicy(ctx, plan)
 	if err == nil {
 		a.awaitPlacement(ctx)

@@ -32,7 +32,9 @@ const (
 var ErrInDoubt = errors.New("this node has not been able to read the catalog lately, so its users and ACLs may be out of date")
 
 // InDoubt implements [api.Access].
-func (t *Tracker) InDoubt() bool { return t.catalogAge() > policyLife || !t.admitted.Load() }
+func (t *Tracker) InDoubt() bool {
+	return t.catalogAge() > policyLife || !t.admitted.Load() || t.Catalog.Lost() != nil
+}
 
 func (t *Tracker) catalogAge() time.Duration { return t.now() - time.Duration(t.confirmedAt.Load()) }
 

@@ -61,7 +61,9 @@ func (t *Tracker) Policy() *auth.Policy { return t.Catalog.Snapshot().Policy() }
 func (t *Tracker) Follow(ctx context.Context) {
 	for earlier := t.Cluster.View(); ctx.Err() == nil; {
 		poll, cancel := context.WithTimeout(ctx, timing.Poll)
-		t.Cluster.Await(poll, func(v *routing.View) bool { return v.DoubtsCatalog(t.Catalog.Snapshot().Slots(), earlier) })
+		t.Cluster.Await(poll, func(v *routing.View) bool {
+			return heedWitnesses(t.Catalog, v) || v.DoubtsCatalog(t.Catalog.Snapshot().Slots(), earlier)
+		})
 		earlier = t.Cluster.View()
 		if err := t.Refresh(ctx); err != nil && ctx.Err() == nil {
 			t.Logger.Error("cannot read the catalog", "err", err)
@@ -77,7 +79,7 @@ func (t *Tracker) CatchUpWith(ctx context.Context, state *fold.State) {
 	t.mu.Lock()
 	t.laneSlots.Store(max(t.laneSlots.Load(), state.CatalogSlots))
 	t.mu.Unlock()
-	if t.BehindItsLanes() {
+	if t.Catalog.Expect(state.CatalogSlots); t.BehindItsLanes() {
 		ctx, cancel := context.WithTimeout(ctx, catalogPatience)
 		defer cancel()
 		_ = t.Catalog.Refresh(ctx) // Follow reports a failure, and tries again

@@ -24,12 +24,12 @@ func (a *audit) listCatalog() []store.Object {
 	return slots
 }
 
-// checkCatalog folds the slots up to the first that is missing or damaged, and checks the rest alone.
+// checkCatalog folds the slots up to the first of which there is no sound copy, and checks the rest alone.
 // It compares each checkpoint with the fold as that passes it.
-func (a *audit) checkCatalog(slots, checkpoints []store.Object) {
+func (a *audit) checkCatalog(slots, copies, checkpoints []store.Object) {
 	unmatched := a.readCatalogCheckpoints(checkpoints)
-	next, limit := a.catalogSlots, a.catalogSlots+int64(len(slots))+maxMissingNamed
-	for key, data := range a.read(slots) {
+	next, limit := a.catalogSlots, a.catalogSlots+int64(len(slots)+len(copies))+maxMissingNamed
+	for key, data := range a.readWithCopies(slots, copies, format.KindCatalog) {
 		for ; format.CatalogKey(next) < key && next < limit; next++ {
 			a.problem(format.CatalogKey(next), errMissing)
 		}

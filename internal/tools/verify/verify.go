@@ -71,10 +71,10 @@ func Run(ctx context.Context, client store.Client, notify func(Progress)) (*Repo
 	a.client, a.counted, a.asked = &persistent{Client: client, audit: a}, map[format.Partition]bool{}, map[string]bool{}
 	a.resolver = archive.NewResolver(a.client, store.CatchUp)
 	a.report.Problems, a.report.Doubts = []Problem{}, []string{}
-	checkpoints := a.list(format.CatalogCheckpointsPrefix) // before the slots, so that none is ahead of them
+	checkpoints, copies := a.list(format.CatalogCheckpointsPrefix), a.list(format.CatalogCopiesPrefix) // before the slots, so that none is ahead of them
 	founding, slots := a.list(format.ClusterKey), a.listCatalog()
 	founding = slices.DeleteFunc(founding, func(o store.Object) bool { return o.Key != format.ClusterKey }) // another prefix may begin so
-	if a.err == nil && len(founding)+len(slots) == 0 {
+	if a.err == nil && len(founding)+len(slots)+len(copies) == 0 {
 		return nil, ErrEmpty
 	}
 	if len(founding) == 0 {
@@ -82,8 +82,9 @@ func Run(ctx context.Context, client store.Client, notify func(Progress)) (*Repo
 	}
 	a.checkEnvelopes(founding, format.KindCluster)
 	a.checkEnvelopes(a.list(format.BrokersPrefix), format.KindBroker)
-	a.checkEnvelopes(a.list(format.IDBlocksPrefix), format.KindIDBlock)
-	a.checkCatalog(slots, checkpoints)
+	a.checkIDBlocks()
+	a.checkCatalog(slots, copies, checkpoints)
+	a.noteUncopied(slots, copies, checkpoints)
 
 	// There may be lanes that only their open records speak of.
 	for _, object := range a.list(format.EpochsPrefix) {
@@ -105,7 +106,7 @@ func (a *audit) followCatalog() {
 			a.chains = append(a.chains, a.checkLane(format.LaneID(len(a.chains))))
 		}
 		if a.catalog.Slots() == a.catalogSlots {
-			a.checkCatalog(a.listCatalog(), nil)
+			a.checkCatalog(a.listCatalog(), nil, nil)
 		}
 	}
 	for _, c := range a.chains {

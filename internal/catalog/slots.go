@@ -1,0 +1,100 @@
+package catalog
+
+import (
+	"cmp"
+	"context"
+	"errors"
+
+	"driftlog/internal/format"
+	"driftlog/internal/store"
+)
+
+// Each slot is stored twice. Its own key decides who wins it, and the winner then claims the copy. So a copy is always
+// of a slot's first winner. If the store loses the slot, readers have the copy, and a writer that wins the
+// empty key loses the copy. See journal/catalog-copies.md.
+
+// A storedSlot is a slot as it was read.
+type storedSlot struct {
+	*format.CatalogSlot
+	object []byte
+	copied bool
+}
+
+// A slotRead asks for a slot and its copy side by side.
+type slotRead struct {
+	number         int64
+	original, copy store.Pending
+}
+
+func startRead(ctx context.Context, client store.Client, class store.Class, number int64) slotRead {
+	get := func(key string) store.Pending {
+		return client.Start(ctx, store.Request{Op: store.Get, Class: class, Key: key})
+	}
+	return slotRead{number, get(format.CatalogKey(number)), get(format.CatalogCopyKey(number))}
+}
+
+// wait returns nil only if the store has said that it has neither.
+func (r slotRead) wait() (*storedSlot, error) {
+	original, copy := r.original.Wait(), r.copy.Wait()
+	if err := cmp.Or(original.Err, copy.Err); err != nil || original.Absent() && copy.Absent() {
+		return nil, err
+	}
+	slot, err := store.Decode(copy, decodeSlot)
+	if err == nil {
+		slot.copied = true
+		return slot, nil
+	}
+	if original.Absent() {
+		return nil, format.InObject(format.CatalogCopyKey(r.number), err)
+	}
+	slot, err = store.Decode(original, decodeSlot)
+	return slot, format.InObject(format.CatalogKey(r.number), err)
+}
+
+func decodeSlot(object []byte) (*storedSlot, error) {
+	slot, err := format.DecodeCatalogSlot(object)
+	if err != nil {
+		return nil, err
+	}
+	return &storedSlot{CatalogSlot: slot, object: object}, nil
+}
+
+// readSlots reads up to count slots side by side, and stops at the first that is empty.
+func (c *Catalog) readSlots(ctx context.Context, class store.Class, from int64, count int) (slots []*format.CatalogSlot, err error) {
+	var reads []slotRead
+	for i := range int64(count) {
+		reads = append(reads, startRead(ctx, c.client, class, from+i))
+	}
+	for _, read := range reads {
+		slot, err := read.wait()
+		if slot == nil {
+			return slots, err
+		}
+		if !slot.copied && !c.listed.Load() {
+			c.metUncopied.Store(true)
+		}
+		slots = append(slots, slot.CatalogSlot)
+	}
+	return slots, nil
+}
+
+// writeSlot reports whether a slot is now part of the chain. After an error it may be.
+func (c *Catalog) writeSlot(ctx context.Context, slot *format.CatalogSlot) (won bool, err error) {
+	write := func(op store.Op, key string, object []byte) store.Result {
+		return store.Do(ctx, c.client, store.Request{Op: op, Class: store.Flush, Key: key, Body: [][]byte{object}})
+	}
+	key, copyKey, object := format.CatalogKey(slot.Slot), format.CatalogCopyKey(slot.Slot), slot.Encode()
+	if original := write(store.Claim, key, object); !original.Won {
+		return false, original.Err
+	}
+	copy := write(store.Claim, copyKey, object)
+	if copy.Won || copy.Err != nil {
+		return copy.Won, copy.Err
+	}
+	// The key was empty because the store had lost its object, which is put back.
+	first, err := store.Decode(copy, decodeSlot)
+	if err != nil {
+		return false, errors.Join(format.InObject(key, ErrLost), format.InObject(copyKey, err))
+	}
+	return false, write(store.Put, key, first.object).Err
+}
