@@ -9,6 +9,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"driftlog/internal/auth"
+	"driftlog/internal/tools/cli"
 )
 
 const bucketHelp = `
@@ -25,6 +26,7 @@ type accessFlags struct {
 func addAccessFlags(cmd *cobra.Command) *accessFlags {
 	f := &accessFlags{clientFlags: addClientFlags(cmd)}
 	f.bucket.add(cmd.PersistentFlags(), "work on this bucket, and not through a node")
+	cli.OneOf(cmd.PersistentFlags(), "brokers", "store")
 	return f
 }
 
@@ -51,11 +53,26 @@ func (f *accessFlags) sendToNode(ctx context.Context, req kmsg.Request) (kmsg.Re
 }
 
 func (f *accessFlags) applyToStore(ctx context.Context, req kmsg.Request) (kmsg.Response, error) {
-	catalog, err := f.bucket.openCatalog(ctx)
+	catalog, err := f.bucket.openCatalog(ctx, useOf(req))
 	if err != nil {
 		return nil, err
 	}
-	return auth.Administer(ctx, catalog, req), nil
+	return auth.Administer(ctx, catalog.Catalog, req), nil
+}
+
+// useOf lets only a request that adds a user or an ACL begin a cluster.
+func useOf(req kmsg.Request) bucketUse {
+	switch req := req.(type) {
+	case *kmsg.DescribeACLsRequest, *kmsg.DescribeUserSCRAMCredentialsRequest:
+		return toRead
+	case *kmsg.CreateACLsRequest:
+		return toBegin
+	case *kmsg.AlterUserSCRAMCredentialsRequest:
+		if len(req.Upsertions) > 0 {
+			return toBegin
+		}
+	}
+	return toChange
 }
 
 // errorOf prefers the cluster's own words.

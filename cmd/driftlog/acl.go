@@ -50,6 +50,7 @@ func addACLFlags(cmd *cobra.Command) *aclFlags {
 	flags.StringSliceVar(&f.operations, "operation", nil, "read, write, create, delete, alter, describe, describe-configs, alter-configs or all")
 	flags.StringVar(&f.host, "host", "", "the client's IP address (default: any)")
 	cli.NeverEmpty(flags, "topic", "group", "transactional-id", "operation", "host")
+	cli.Together(flags, "topic", "group", "transactional-id", "cluster")
 	return f
 }
 

@@ -3,13 +3,17 @@ package main
 import (
 	"context"
 	"errors"
+	"fmt"
 
 	"github.com/spf13/pflag"
 
 	"driftlog/internal/catalog"
 	"driftlog/internal/cluster/roster"
+	"driftlog/internal/format"
 	"driftlog/internal/store"
 	"driftlog/internal/store/driver"
+	"driftlog/internal/store/race"
+	"driftlog/internal/tools/cli"
 )
 
 const (
@@ -26,6 +30,7 @@ type bucketFlags struct {
 func (f *bucketFlags) add(flags *pflag.FlagSet, usage string) {
 	flags.StringVar(&f.url, "store", "", usage)
 	flags.StringVar(&f.options.S3Endpoint, "s3-endpoint", "", endpointUsage)
+	cli.NeverEmpty(flags, "store")
 }
 
 func (f *bucketFlags) given() bool { return f.url != "" }
@@ -37,8 +42,22 @@ func (f *bucketFlags) open(ctx context.Context) (store.Bucket, error) {
 	return driver.Open(ctx, f.url, f.options)
 }
 
-// openClient is for a command that writes to the bucket. Only one that may begin a cluster gives an unused bucket a mark.
-func (f *bucketFlags) openClient(ctx context.Context, mayBegin bool) (store.Client, error) {
+// A bucketUse is the most that a command may do to a bucket.
+type bucketUse int
+
+const (
+	toRead   bucketUse = iota
+	toChange           // a cluster that is there
+	toBegin            // a cluster, if there is none
+)
+
+var errNoCluster = errors.New("there is no cluster")
+
+// reach lets no command write to a store that a node would refuse.
+func (f bucketFlags) reach(ctx context.Context, use bucketUse) (*driver.Driver, error) {
+	if use == toRead {
+		return reachStore(ctx, f)
+	}
 	bucket, err := f.open(ctx)
 	if err == nil {
 		err = driver.Prove(ctx, bucket)
@@ -47,24 +66,35 @@ func (f *bucketFlags) openClient(ctx context.Context, mayBegin bool) (store.Clie
 		return nil, err
 	}
 	client := driver.NewDriver(bucket, driver.DriverOptions{})
+	return client, race.Recorded(ctx, client, store.Flush, format.UnsafeStoreKey, format.UnsafeEndpointKey(f.options.S3Endpoint))
+}
+
+// A heldCatalog is used with no node's help.
+type heldCatalog struct {
+	*catalog.Catalog
+	client store.Client
+}
+
+// openCatalog reads the catalog to its end.
+func (f *bucketFlags) openCatalog(ctx context.Context, use bucketUse) (heldCatalog, error) {
+	client, err := f.reach(ctx, use)
+	if err != nil {
+		return heldCatalog{}, err
+	}
 	mark, used, err := roster.ReadMark(ctx, client)
-	if err == nil && !used && mayBegin {
+	if err == nil && !used {
+		if use != toBegin {
+			return heldCatalog{}, fmt.Errorf("%w in %s", errNoCluster, f.url)
+		}
 		mark, err = roster.ClaimMark(ctx, client)
 	}
-	client.UseMark(mark, nil)
-	return client, err
-}
-
-// openCatalog is for a command that changes the catalog with no node's help.
-func (f *bucketFlags) openCatalog(ctx context.Context) (*catalog.Catalog, error) {
-	client, err := f.openClient(ctx, true)
 	if err != nil {
-		return nil, err
+		return heldCatalog{}, err
 	}
-	return catalogIn(client), nil
-}
-
-func catalogIn(client store.Client) *catalog.Catalog {
+	var keys driver.KeyNames
+	client.UseMark(mark, nil)
+	keys.UseMark(mark)
 	noNodes := func() catalog.Layout { return catalog.Layout{} }
-	return catalog.New(client, noNodes, func() {})
+	held := heldCatalog{catalog.New(client, noNodes, func() {}), client}
+	return held, keys.InError(held.Refresh(ctx))
 }

@@ -31,6 +31,7 @@ type clientFlags struct {
 func addClientFlags(cmd *cobra.Command) *clientFlags {
 	f := &clientFlags{Printer: cli.AddPrinter(cmd)}
 	cmd.PersistentFlags().StringSliceVarP(&f.brokers, "brokers", "b", []string{cli.DefaultBroker}, "the Kafka address of any node")
+	cli.NeverEmpty(cmd.PersistentFlags(), "brokers")
 	f.security.add(cmd.PersistentFlags())
 	return f
 }

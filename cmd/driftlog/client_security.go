@@ -18,6 +18,7 @@ import (
 
 	"driftlog/internal/auth"
 	"driftlog/internal/textio"
+	"driftlog/internal/tools/cli"
 )
 
 // securityFlags say how a client reaches a cluster that has TLS or authentication.
@@ -37,6 +38,7 @@ func (f *securityFlags) add(flags *pflag.FlagSet) {
 	flags.StringVar(&f.password, "password", "", "the user's password; prefer DRIFTLOG_PASSWORD, which ps does not show")
 	flags.StringVar(&f.passwordFile, "password-file", "", "a file that holds the password")
 	flags.StringVar(&f.mechanism, "sasl-mechanism", "scram-sha-512", "scram-sha-512, scram-sha-256 or plain")
+	cli.OneOf(flags, "password", "password-file")
 }
 
 func (f *securityFlags) options() (options []kgo.Opt, err error) {

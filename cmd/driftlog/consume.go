@@ -65,6 +65,8 @@ func consumeCommand() *cobra.Command {
 	flags.BoolVar(&f.committed, "committed", false, "leave out transactions that have aborted, and wait for those that are open")
 	flags.StringVarP(&f.format, "format", "f", `%v\n`, "how to print an event")
 	cli.NeverEmpty(flags, "group")
+	cli.Together(flags, "group", "partitions")
+	cli.Together(cmd.LocalFlags(), "format", "json")
 	cmd.RunE = func(cmd *cobra.Command, topics []string) error {
 		err := f.run(cmd.Context(), topics, cmd.OutOrStdout())
 		if errors.Is(err, context.Canceled) {
@@ -83,6 +85,7 @@ type topicPartition struct {
 // A consumer is one run of the command.
 type consumer struct {
 	*consumeFlags
+	kafka   *kgo.Client // admin's
 	admin   *kadm.Client
 	topics  []string
 	out     *bufio.Writer
@@ -127,7 +130,7 @@ func (f *consumeFlags) run(ctx context.Context, topics []string, out io.Writer) 
 		return err
 	}
 	defer adminClient.Close()
-	c.admin = kadm.NewClient(adminClient)
+	c.kafka, c.admin = adminClient, kadm.NewClient(adminClient)
 	if err := c.plan(ctx); err != nil || c.finished() {
 		return err
 	}
@@ -207,7 +210,7 @@ func (c *consumer) hasBegun(at topicPartition, r *kgo.Record) bool {
 // survey finds a position in every partition that is to be read, and the group's commits there.
 func (c *consumer) survey(ctx context.Context, from *position) (places []place, commits map[topicPartition]int64, err error) {
 	for _, topic := range c.topics {
-		more, err := from.resolve(ctx, c.admin, topic, c.partitions)
+		more, err := from.locate(ctx, c.kafka, topic, c.partitions, c.committed)
 		if err != nil {
 			return nil, nil, err
 		}

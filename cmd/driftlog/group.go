@@ -166,7 +166,7 @@ func groupSeekCommand(f *clientFlags) *cobra.Command {
 	cli.NeverEmpty(cmd.Flags(), "topics")
 	cmd.RunE = f.admin(func(ctx context.Context, a adminCall, args []string) error {
 		group := args[0]
-		places, err := planSeek(ctx, a.Client, group, to, *topics, *partitions)
+		places, err := planSeek(ctx, a, group, to, *topics, *partitions)
 		if err != nil {
 			return err
 		}
@@ -190,12 +190,12 @@ func groupSeekCommand(f *clientFlags) *cobra.Command {
 	return cmd
 }
 
-func planSeek(ctx context.Context, admin *kadm.Client, group string, to position, topics []string, partitions []int32) ([]place, error) {
+func planSeek(ctx context.Context, a adminCall, group string, to position, topics []string, partitions []int32) ([]place, error) {
 	if to.text == "" {
 		return nil, errors.New(`say where with --to; see "driftlog group seek --help"`)
 	}
 	if len(topics) == 0 {
-		commits, err := fetchCommits(ctx, admin, group)
+		commits, err := fetchCommits(ctx, a.Client, group)
 		if err != nil {
 			return nil, err
 		}
@@ -205,7 +205,7 @@ func planSeek(ctx context.Context, admin *kadm.Client, group string, to position
 	}
 	var all []place
 	for _, topic := range topics {
-		places, err := to.resolve(ctx, admin, topic, partitions)
+		places, err := to.locate(ctx, a.kafka, topic, partitions, true)
 		if err != nil {
 			return nil, err
 		}

@@ -90,6 +90,7 @@ func addSecurityFlags(flags *pflag.FlagSet, s *node.Security) {
 	flags.StringVar(&s.TLS.Key, "tls-key", "", "the certificate's key")
 	flags.StringVar(&s.TLS.ClientCA, "tls-client-ca", "", "authenticate clients by certificates from these CAs, and enforce ACLs")
 	flags.BoolVar(&s.HTTPTLS, "http-tls", false, "serve --http over TLS too")
+	cli.NeverEmpty(flags, "tls-cert", "tls-client-ca") // which would leave the node open
 	flags.Func("sasl", "authenticate clients by password, and enforce ACLs: any of the `mechanisms` scram-sha-512,scram-sha-256,plain", func(list string) error {
 		for name := range strings.SplitSeq(list, ",") {
 			mechanism, err := auth.ParseMechanism(strings.TrimSpace(name))

@@ -20,7 +20,7 @@ import (
 const positionHelp = `A position is one of:
   start, end              also earliest or beginning, and latest
   1234                    that offset
-  -10                     ten events before the end
+  -10                     ten events before the end; only "consume" without --committed counts aborted ones
   @2027-01-31T09:00:00Z   the first event from that time on; also @2027-01-31 (UTC) and @UNIX_MILLIS
   @-1h30m                 the first event from that long ago on`
 
@@ -125,7 +125,7 @@ type place struct {
 func (p place) in() topicPartition { return topicPartition{p.Topic, p.Partition} }
 
 // resolve finds the position in the given partitions of a topic, or in all. One that lies
-// outside a partition becomes its start or end.
+// outside a partition becomes its start or end. It takes -N for offsets: [position.locate] counts events.
 func (p *position) resolve(ctx context.Context, admin *kadm.Client, topic string, partitions []int32) ([]place, error) {
 	detail, err := findTopic(ctx, admin, topic, partitions...)
 	if err != nil {

@@ -22,6 +22,7 @@ import (
 
 	"driftlog/internal/batch"
 	"driftlog/internal/catalog"
+	"driftlog/internal/tools/cli"
 )
 
 var compressionCodecs = map[string]kgo.CompressionCodec{
@@ -58,6 +59,7 @@ order mark: that is dropped, and UTF-16 after it becomes UTF-8.`,
 	flags := cmd.Flags()
 	flags.StringVarP(&f.key, "key", "k", "", "the key of every event")
 	flags.StringVarP(&f.keyDelimiter, "key-delimiter", "K", "", `take each event's key from its line, up to this text (\t is a tab)`)
+	cli.Together(flags, "key", "key-delimiter")
 	flags.StringArrayVarP(&f.headers, "header", "H", nil, "a header as NAME=VALUE or NAME:VALUE (repeatable)")
 	flags.Int32VarP(&f.partition, "partition", "p", -1, "the partition; -1 chooses by the key")
 	flags.StringVarP(&f.compression, "compression", "z", "none", "none, gzip, snappy, lz4 or zstd")

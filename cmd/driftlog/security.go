@@ -35,13 +35,13 @@ the bucket itself, and needs no node and no login. Nodes see a change within fiv
 	show := &cobra.Command{
 		Use: "show", Short: "Show how clients must log in, and who the super users are", Args: cobra.NoArgs,
 		Example: "  driftlog security show --store s3://my-bucket/driftlog",
-		RunE:    func(cmd *cobra.Command, _ []string) error { return f.edit(cmd.Context(), nil) },
+		RunE:    func(cmd *cobra.Command, _ []string) error { return f.edit(cmd.Context(), toRead, nil) },
 	}
 	off := &cobra.Command{
 		Use: "off", Short: "Let nodes without security flags serve again, until one with them next starts", Args: cobra.NoArgs,
 		Example: "  driftlog security off --store s3://my-bucket/driftlog",
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			return f.edit(cmd.Context(), func(s *format.Security) error {
+			return f.edit(cmd.Context(), toChange, func(s *format.Security) error {
 				*s = format.Security{SuperUsers: s.SuperUsers, ExactSubjects: s.ExactSubjects} // for the nodes that still authenticate
 				return nil
 			})
@@ -63,11 +63,13 @@ func securitySetCommand(f *clusterSecurityFlags) *cobra.Command {
 	logins := flags.StringSlice("logins", nil, "the `ways` in which nodes may let clients log in: password, certificate or both")
 	requireTLS := flags.Bool("require-tls", false, "nodes must serve Kafka's protocol over TLS")
 	exactSubjects := flags.Bool("exact-subjects", false, "grants and super users must name a certificate's subject in its own order, as in any new cluster")
+	cli.NeverEmpty(flags, "super-users")
+	cli.Together(flags, "super-users", "logins", "require-tls", "exact-subjects") // a node's environment may name super users of long ago
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		if slices.ContainsFunc(*logins, func(way string) bool { return way != "password" && way != "certificate" }) {
 			return errors.New("--logins takes password, certificate or both")
 		}
-		return f.edit(cmd.Context(), func(s *format.Security) error {
+		return f.edit(cmd.Context(), toBegin, func(s *format.Security) error {
 			if flags.Changed("exact-subjects") {
 				s.ExactSubjects = *exactSubjects
 			} else if !s.Authenticates() && len(s.SuperUsers) == 0 {
@@ -92,13 +94,10 @@ func securitySetCommand(f *clusterSecurityFlags) *cobra.Command {
 }
 
 // edit changes the cluster's security, unless change is nil, and prints what holds then.
-func (f *clusterSecurityFlags) edit(ctx context.Context, change func(*format.Security) error) error {
+func (f *clusterSecurityFlags) edit(ctx context.Context, use bucketUse, change func(*format.Security) error) error {
 	ctx, cancel := context.WithTimeout(ctx, clientPatience)
 	defer cancel()
-	catalog, err := f.bucket.openCatalog(ctx)
-	if err == nil {
-		err = catalog.Refresh(ctx)
-	}
+	catalog, err := f.bucket.openCatalog(ctx, use)
 	if err == nil {
 		err = catalog.Snapshot().WriteVersion().Served() // format 1 has no record of it, whatever its nodes ask of clients
 	}

@@ -228,6 +228,7 @@ func topicAlterCommand(f *clientFlags) *cobra.Command {
 	}
 	settings := cmd.Flags().StringArrayP("set", "s", nil, "a setting as NAME=VALUE (repeatable)")
 	deletes := cmd.Flags().StringArrayP("delete", "d", nil, "a setting to return to its default (repeatable)")
+	cli.Together(cmd.Flags(), "set", "delete")
 	cmd.RunE = f.admin(func(ctx context.Context, a adminCall, args []string) error {
 		topic := args[0]
 		config, err := a.parseTopicSettings(*settings)
@@ -275,7 +276,7 @@ func topicTrimCommand(f *clientFlags) *cobra.Command {
 		if before.text == "" {
 			return errors.New(`say what to keep with --offset; see "driftlog topic trim --help"`)
 		}
-		places, err := before.resolve(ctx, a.Client, topic, *partitions)
+		places, err := before.locate(ctx, a.kafka, topic, *partitions, true)
 		if err != nil {
 			return err
 		}

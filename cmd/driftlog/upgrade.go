@@ -95,17 +95,13 @@ func (f upgradeFlags) raise(ctx context.Context) (u upgrade, err error) {
 	if f.noSecurity && security.Authenticates() {
 		return u, errors.New("--no-security does not go with --sasl or --tls-client-ca")
 	}
-	client, err := f.bucket.openClient(ctx, false)
-	if err != nil {
+	catalog, err := f.bucket.openCatalog(ctx, toChange)
+	if errors.Is(err, errNoCluster) || err == nil && catalog.Snapshot().Slots() == 0 {
+		return u, fmt.Errorf("%w in %s; a new one begins at the newest version", errNoCluster, f.bucket.url)
+	} else if err != nil {
 		return u, err
 	}
-	catalog := catalogIn(client)
-	if err := catalog.Refresh(ctx); err != nil {
-		return u, err
-	}
-	if catalog.Snapshot().Slots() == 0 {
-		return u, fmt.Errorf("there is no cluster in %s; a new one begins at the newest version", f.bucket.url)
-	}
+	client := catalog.client
 	var census roster.Census
 	if f.dryRun {
 		census, err = roster.PreviewCensus(ctx, client, time.Now)

@@ -26,6 +26,18 @@ func TestOpenSaysWhatToPass(t *testing.T) {
 	wantRefusal(t, err, "a directory that this user can write")
 }
 
+func TestOpenDropsNoPartOfAURL(t *testing.T) {
+	dir := "file://" + t.TempDir()
+	for _, url := range []string{"s3://b/team#1", "s3://b/team#", "s3://b/team?1", "s3://b/team?", "s3://key:secret@b/team", dir + "#1", dir + "?1"} {
+		_, err := driver.Open(t.Context(), url, driver.OpenOptions{S3Endpoint: "http://127.0.0.1:1"})
+		wantRefusal(t, err, "a store URL takes no")
+	}
+	open(t, dir+"/team%231", "")
+	if _, err := os.Stat(dir[len("file://"):] + "/team#1"); err != nil {
+		t.Error(err)
+	}
+}
+
 func TestALocalEndpointNeedsNoCredentials(t *testing.T) {
 	_, endpoint := serve(t, localstore.Config{})
 	t.Setenv("AWS_ACCESS_KEY_ID", "")

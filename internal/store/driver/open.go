@@ -29,6 +29,10 @@ type OpenOptions struct {
 func Open(ctx context.Context, storeURL string, opts OpenOptions) (store.Bucket, error) {
 	u, err := url.Parse(storeURL)
 	switch {
+	case err == nil && u.User != nil:
+		return nil, store.Misconfigured("a store URL takes no user or password: set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY")
+	case strings.ContainsAny(storeURL, "?#"): // what follows would be dropped, and two prefixes taken for one
+		return nil, store.Misconfigured("a store URL takes no ? or #: leave out all from there on, or write %%3F or %%23 if it is part of the name")
 	case err == nil && u.Scheme == "s3" && u.Host != "":
 		return s3.Open(ctx, u.Host, keyPrefix(u.Path), s3.Options{Endpoint: opts.S3Endpoint, Logger: opts.Logger, Metrics: opts.Metrics})
 	case err == nil && u.Scheme == "file" && u.Host == "" && u.Path != "":

@@ -3,19 +3,15 @@
 package cli
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"os"
 	"os/signal"
-	"slices"
-	"strings"
 	"syscall"
 
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
-	"github.com/spf13/pflag"
 )
 
 // DefaultBroker is where a node listens, and a client looks, unless told otherwise.
@@ -36,7 +32,7 @@ func Run(root *cobra.Command) {
 func Root(root *cobra.Command) *cobra.Command {
 	root.SilenceUsage, root.SilenceErrors = true, true
 	root.PersistentPreRunE = func(cmd *cobra.Command, _ []string) error {
-		return cmp.Or(refuseEmpty(cmd.Flags()), FlagsFromEnvironment(cmd.Flags()))
+		return FlagsFromEnvironment(cmd.Flags())
 	}
 	root.SetFlagErrorFunc(func(cmd *cobra.Command, err error) error {
 		return fmt.Errorf("%w; see \"%s --help\"", err, cmd.CommandPath())
@@ -58,44 +54,6 @@ func showUsageForWrongArgs(cmd *cobra.Command) {
 	for _, child := range cmd.Commands() {
 		showUsageForWrongArgs(child)
 	}
-}
-
-const neverEmpty = "never-empty"
-
-// NeverEmpty marks flags that narrow what a command acts on. An empty value, as from an unset shell variable,
-// is then an error, where it would otherwise mean everything.
-func NeverEmpty(flags *pflag.FlagSet, names ...string) {
-	for _, name := range names {
-		if err := flags.SetAnnotation(name, neverEmpty, nil); err != nil {
-			panic(err)
-		}
-	}
-}
-
-func refuseEmpty(flags *pflag.FlagSet) (err error) {
-	flags.Visit(func(f *pflag.Flag) {
-		values := []string{f.Value.String()}
-		if list, ok := f.Value.(pflag.SliceValue); ok {
-			values = list.GetSlice()
-		}
-		if _, marked := f.Annotations[neverEmpty]; marked && (len(values) == 0 || slices.Contains(values, "")) {
-			err = fmt.Errorf("--%s is empty; give it a value, or leave it out", f.Name)
-		}
-	})
-	return err
-}
-
-// FlagsFromEnvironment fills in the flags that the command line left out.
-func FlagsFromEnvironment(flags *pflag.FlagSet) (err error) {
-	flags.VisitAll(func(f *pflag.Flag) {
-		name := "DRIFTLOG_" + strings.ToUpper(strings.ReplaceAll(f.Name, "-", "_"))
-		if value, set := os.LookupEnv(name); set && !f.Changed && err == nil {
-			if err = flags.Set(f.Name, value); err != nil {
-				err = fmt.Errorf("%s: %w", name, err)
-			}
-		}
-	})
-	return err
 }
 
 // A ByteSize is a flag such as 512MiB or 2GB.
