@@ -80,8 +80,11 @@ func applyChange(overrides map[string]string, change settingChange) {
 		if !overridden {
 			old = listSettings[change.Name]
 		}
-		given := splitList(*change.Value)
-		items := slices.DeleteFunc(splitList(old), func(item string) bool { return slices.Contains(given, item) })
+		given, isGiven := splitList(*change.Value), map[string]bool{}
+		for _, item := range given {
+			isGiven[item] = true
+		}
+		items := slices.DeleteFunc(splitList(old), func(item string) bool { return isGiven[item] })
 		if change.Op == kmsg.IncrementalAlterConfigOpAppend {
 			items = append(items, given...)
 		}
