@@ -35,7 +35,7 @@ type Catalog struct {
 	snapshot atomic.Pointer[Snapshot]
 	mu       sync.Mutex // held to replace the snapshot
 
-	// listed says that the first reading is done, and metUncopied that it met a slot which has no copy.
+	// listed says that the first reading is done, and metUncopied that some slot had no copy when it was read.
 	listed, metUncopied atomic.Bool
 	// expected is the catalog's least length. lostBy is its length with the last slot that was found lost.
 	expected, lostBy atomic.Int64
@@ -142,7 +142,7 @@ func (c *Catalog) claimSlot(ctx context.Context, plans []Plan) []error {
 
 // won folds a slot of this node's own. Each slot has one winner, so one node writes each checkpoint.
 func (c *Catalog) won(base *Snapshot, slot *format.CatalogSlot) {
-	if err := c.advance(base, slot); err != nil {
+	if _, err := c.advance(base, slot); err != nil {
 		panic("catalog: own slot does not fold: " + err.Error())
 	}
 	if (slot.Slot+1)%slotsPerCheckpoint == 0 {
@@ -162,26 +162,26 @@ func (c *Catalog) ReadToEnd(ctx context.Context) error {
 func (c *Catalog) readForward(ctx context.Context, width int) error {
 	for ; ; width = min(2*width, maxReadAhead) {
 		base, expected := c.Snapshot(), c.expected.Load()
-		slots, err := c.readSlots(ctx, store.Flush, base.Slots(), width)
-		if err == nil && len(slots) > 0 {
-			err = c.advance(base, slots...)
-		}
+		read, err := c.readSlots(ctx, store.Flush, base.Slots(), width, func(slots []*format.CatalogSlot) (err error) {
+			base, err = c.advance(base, slots...)
+			return err
+		})
 		if err != nil {
 			return err
 		}
-		if len(slots) < width {
-			return c.checkEnd(base.Slots()+int64(len(slots)), expected)
+		if read < width {
+			return c.checkEnd(base.Slots(), expected)
 		}
 	}
 }
 
-func (c *Catalog) advance(base *Snapshot, slots ...*format.CatalogSlot) error {
+func (c *Catalog) advance(base *Snapshot, slots ...*format.CatalogSlot) (*Snapshot, error) {
 	next, err := base.With(slots...)
 	if err == nil {
 		c.recent.note(slots)
 		c.offer(next)
 	}
-	return err
+	return next, err
 }
 
 // leap is advance for a checkpoint.

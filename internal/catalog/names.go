@@ -35,12 +35,13 @@ func (c *Catalog) LookBack(ctx context.Context, name string, placedSlots func(la
 	s, class := c.Snapshot(), format.NameClass(name)
 	h, placed := NameHistory{s.Slots(), s.deletedBy[class]}, placedSlots(s.Lanes())
 	for h.deletedBy > placed {
-		slots, err := c.readPast(ctx, h.deletedBy-1, 1)
+		var changes []format.CatalogChange
+		err := c.readPast(ctx, h.deletedBy-1, 1, func(slot *format.CatalogSlot) { changes = slot.Changes })
 		if err != nil {
 			return NameHistory{}, err
 		}
 		earlier := h.deletedBy
-		for _, change := range slots[0].Changes {
+		for _, change := range changes {
 			switch {
 			case change.Action != format.DeleteTopic:
 			case change.Name == "":
@@ -64,11 +65,7 @@ func (c *Catalog) LookBack(ctx context.Context, name string, placedSlots func(la
 func (c *Catalog) scanForDeletion(ctx context.Context, name string, count int64) (deletedBy int64, err error) {
 	var named format.TopicID // ids begin at 1
 	for from := int64(0); from < count; from += maxReadAhead {
-		slots, err := c.readPast(ctx, from, int(min(maxReadAhead, count-from)))
-		if err != nil {
-			return count, err
-		}
-		for _, slot := range slots {
+		err := c.readPast(ctx, from, int(min(maxReadAhead, count-from)), func(slot *format.CatalogSlot) {
 			for _, change := range slot.Changes {
 				if change.Action == format.CreateTopic && change.Name == name {
 					named = change.Topic
@@ -76,16 +73,24 @@ func (c *Catalog) scanForDeletion(ctx context.Context, name string, count int64)
 					deletedBy = slot.Slot + 1
 				}
 			}
+		})
+		if err != nil {
+			return count, err
 		}
 	}
 	return deletedBy, nil
 }
 
 // readPast reads slots that are known to exist.
-func (c *Catalog) readPast(ctx context.Context, from int64, count int) ([]*format.CatalogSlot, error) {
-	slots, err := c.readSlots(ctx, store.Live, from, count)
-	if err == nil && len(slots) < count {
-		err = format.InObject(format.CatalogKey(from+int64(len(slots))), format.Damaged("missing"))
+func (c *Catalog) readPast(ctx context.Context, from int64, count int, visit func(*format.CatalogSlot)) error {
+	read, err := c.readSlots(ctx, store.Live, from, count, func(slots []*format.CatalogSlot) error {
+		for _, slot := range slots {
+			visit(slot)
+		}
+		return nil
+	})
+	if err == nil && read < count {
+		err = format.InObject(format.CatalogKey(from+int64(read)), format.Damaged("missing"))
 	}
-	return slots, err
+	return err
 }

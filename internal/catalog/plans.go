@@ -18,6 +18,9 @@ const (
 	maxOverridesBytes = 64 << 20
 )
 
+// sharedSlotBytes bounds a slot of several changes, since every node has to read it whole.
+const sharedSlotBytes = 1 << 20
+
 // ErrNameInUse means that a topic that may have had that name was deleted, and some lane may not know yet.
 // That lane's owner would put events that are meant for the new topic into the old one.
 // [Catalog.LookBack] tells for certain.
@@ -182,7 +185,7 @@ func (s *Snapshot) propose(plans []Plan, layout Layout, nonce format.Nonce, slot
 		if refusals[i] = cmp.Or(err, format.Within("the change", bytes, emptyRoom)); refusals[i] != nil {
 			continue
 		}
-		if room -= bytes; room < 0 {
+		if room -= bytes; room < 0 || len(slot.Changes) > 0 && emptyRoom-room > sharedSlotBytes && i > 0 {
 			return slot, refusals[:i]
 		}
 		if err := scratch.applyChange(change); err != nil {

@@ -13,7 +13,7 @@ type Source func(ctx context.Context, slot int64) ([]byte, error)
 
 // ReadSlot is the Source that asks the store.
 func (c *Catalog) ReadSlot(ctx context.Context, slot int64) ([]byte, error) {
-	stored, err := startRead(ctx, c.client, store.Flush, slot).wait()
+	stored, err := startRead(ctx, c.client, store.Flush, slot, store.Range{}).wait()
 	if stored == nil {
 		return nil, err
 	}
@@ -34,7 +34,7 @@ func (c *Catalog) Confirm(ctx context.Context, read Source, now func() time.Dura
 		}
 		slot, err := format.DecodeCatalogSlot(object)
 		if err == nil {
-			err = c.advance(base, slot)
+			_, err = c.advance(base, slot)
 		}
 		if err != nil {
 			return 0, format.InObject(format.CatalogKey(base.Slots()), err)

@@ -20,17 +20,27 @@ type storedSlot struct {
 	copied bool
 }
 
+// readAheadBytes is how much is asked for of each slot when many are read side by side. Nearly all are smaller.
+const readAheadBytes = 32 << 10
+
 // A slotRead asks for a slot and its copy side by side.
 type slotRead struct {
 	number         int64
 	original, copy store.Pending
 }
 
-func startRead(ctx context.Context, client store.Client, class store.Class, number int64) slotRead {
+func startRead(ctx context.Context, client store.Client, class store.Class, number int64, part store.Range) slotRead {
 	get := func(key string) store.Pending {
-		return client.Start(ctx, store.Request{Op: store.Get, Class: class, Key: key})
+		return client.Start(ctx, store.Request{Op: store.Get, Class: class, Key: key, Range: part})
 	}
 	return slotRead{number, get(format.CatalogKey(number)), get(format.CatalogCopyKey(number))}
+}
+
+// mayBeCut reports whether the slot may be longer than the part that was asked for.
+func (r slotRead) mayBeCut(part store.Range) bool {
+	original, _ := r.original.Wait().Bytes() // wait has the errors
+	copy, _ := r.copy.Wait().Bytes()
+	return part.Length > 0 && int64(max(len(original), len(copy))) >= part.Length
 }
 
 // wait returns nil only if the store has said that it has neither.
@@ -59,23 +69,40 @@ func decodeSlot(object []byte) (*storedSlot, error) {
 	return &storedSlot{CatalogSlot: slot, object: object}, nil
 }
 
-// readSlots reads up to count slots side by side, and stops at the first that is empty.
-func (c *Catalog) readSlots(ctx context.Context, class store.Class, from int64, count int) (slots []*format.CatalogSlot, err error) {
+// readSlots reads up to count slots side by side, and stops at the first that is empty. It returns how many it has
+// given to take. That is called after each large slot too, so that only one of those is in memory at a time.
+func (c *Catalog) readSlots(ctx context.Context, class store.Class, from int64, count int, take func([]*format.CatalogSlot) error) (taken int, err error) {
+	var part store.Range
+	if count > 1 {
+		part.Length = readAheadBytes
+	}
 	var reads []slotRead
 	for i := range int64(count) {
-		reads = append(reads, startRead(ctx, c.client, class, from+i))
+		reads = append(reads, startRead(ctx, c.client, class, from+i, part))
 	}
-	for _, read := range reads {
+	var slots []*format.CatalogSlot
+	for i, read := range reads {
+		large := read.mayBeCut(part)
+		if large {
+			read = startRead(ctx, c.client, class, read.number, store.Range{})
+		}
 		slot, err := read.wait()
-		if slot == nil {
-			return slots, err
+		if err != nil {
+			return taken, err
 		}
-		if !slot.copied && !c.listed.Load() {
-			c.metUncopied.Store(true)
+		if slot != nil {
+			if slots = append(slots, slot.CatalogSlot); !slot.copied {
+				c.metUncopied.Store(true)
+			}
 		}
-		slots = append(slots, slot.CatalogSlot)
+		if len(slots) > 0 && (slot == nil || large || i == count-1) {
+			taken, slots, err = taken+len(slots), nil, take(slots)
+		}
+		if slot == nil || err != nil {
+			return taken, err
+		}
 	}
-	return slots, nil
+	return taken, nil
 }
 
 // writeSlot reports whether a slot is now part of the chain. After an error it may be.
