@@ -1,0 +1,18 @@
+# A lost slot was taken for the catalog's end
+
+**Found by** an independent test of lost objects.
+
+**How it showed.** The store lost one object under `catalog/`, and all nodes restarted. They were ready and warned of nothing. Later topics were gone, a deleted user logged in,
+and the next new topic served a lost topic's events. `verify` then passed.
+
+**Cause.** `readSlots` stopped at the first absent key. The next change won that key, and used the lost topic's id again, under which a lane still held events.
+
+**Fix.** Each slot has a copy, by which readers go and which a second winner loses: [the options](../catalog-copies.md). For a slot with no copy, a node or a command lists past the end at its start,
+and a node expects as many slots as any peer or lane has had. If one of those is absent, it does not start, or is in doubt at once and changes nothing, until the object is back or a peer lends its catalog.
+A command used to claim slot 0 without reading anything; it now reads first.
+
+**Tests.** `TestTheLossOfAnyOneObjectChangesNoAnswer` loses each slot, copy and checkpoint in turn, under nodes that have read each prefix of the chain. The rest of `internal/catalog/loss_test.go` has slots without copies.
+On real processes: `TestANodeStartsWithAllOfACatalogThatHasLostItsLastSlot`, `TestNoNodeStartsAtAGapInTheCatalogUntilItIsFilled` and `TestANodeWhoseLaneIsAheadOfTheCatalogRefusesUntilTheSlotIsBack`.
+
+**Cost.** A change takes two puts in a row, a look for the end two gets side by side, and a start one more listing beside its reads. The catalog's storage doubles.
+In a node's first 10 s, a change waits until the node has heard of every lane.
