@@ -51,6 +51,7 @@ One file for each decision: the problem, the options with their figures, what fa
 | [stale-lanes](stale-lanes.md) | While a lane's checkpoints fail, a few nodes keep their mirrors of it up, and a new node borrows one. |
 | [moves](moves.md) | A partition moves by a release in one chain and an adoption in another, and its data stays. |
 | [lanes-by-load](lanes-by-load.md) | Lanes open early, by load alone, up to a ceiling. A split is one release, and they retire two minutes after the peak. |
+| [catalog-copies](catalog-copies.md) | Each slot of the catalog is stored twice, since nothing else shows that the last one was lost. |
 | [catalog](catalog.md) | A node keeps nothing of a deleted topic, and starts from a checkpoint of the catalog. |
 | [names-and-a-damaged-lane](names-and-a-damaged-lane.md) | Each deletion points at the one before it in its class, so the chain can say whether a name is free. |
 | [groups](groups.md) | A group's state changes at once, and each reply waits for the chain. |

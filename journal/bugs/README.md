@@ -142,3 +142,8 @@ T transactions, H a hang, S security, M memory, P a promise of time, and C a tes
 | [who-may-commit](who-may-commit.md) | Transactions had a rule of their own for who may commit |
 | [forgotten-acknowledgement](forgotten-acknowledgement.md) | A KIP-848 group did not settle until its rebalance timeout |
 | [guessing-at-once](guessing-at-once.md) | Wrong passwords that came together were all checked |
+| [lost-catalog-slot](lost-catalog-slot.md) | A lost slot was taken for the catalog's end |
+| [lost-id-block](lost-id-block.md) | A producer id was given out again after the newest claim was lost |
+| [flags-and-variables](flags-and-variables.md) | Commands acted on something other than what was named |
+| [last-events](last-events.md) | A position of -N counted markers and gaps as events |
+| [long-settings](long-settings.md) | Long settings held up the catalog, and took a new node past its memory |
