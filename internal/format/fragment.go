@@ -1,7 +1,6 @@
 package format
 
 import (
-	"fmt"
 	"math"
 	"slices"
 )
@@ -54,7 +53,7 @@ func (b Bounds) rootBytes(root []byte) int {
 // Keys are the fragments', in order. They lie among the checkpoint's parts, so one listing finds both.
 func (f Fragments) Keys() (keys []string) {
 	for number := range f.Count {
-		keys = append(keys, fmt.Sprintf("%s%s/root-%08x-%05d", CheckpointPartsPrefix(f.Lane), f.Next.key(), f.Checksum, number))
+		keys = append(keys, fragmentKey(f.Lane, f.Next, f.Checksum, int(number)))
 	}
 	return keys
 }

@@ -3,7 +3,6 @@ package format
 import (
 	"fmt"
 	"math"
-	"strings"
 )
 
 // The bucket, below the store's prefix. Numbers are padded so that keys sort as they do.
@@ -12,6 +11,7 @@ import (
 //	catalog/000000000000                     the cluster's mark, if it has one     kept forever
 //	catalog/SLOT                             topics                                kept forever
 //	catalog-checkpoints/~SLOTS               the catalog, folded                   only for a quick start
+//	catalog-copies/SLOT, id-copies/~BLOCK    second copies of catalog/ and ids/    kept forever
 //	ids/~BLOCK                               claims on producer ids                kept forever
 //	brokers/ID                               which address a broker id belongs to  kept forever
 //	greeters/ID                              the oldest clients that it has met    only hints
@@ -73,9 +73,9 @@ func HeartbeatKey(node NodeID) string { return HeartbeatsPrefix + node.String() 
 func InvitationKey(node NodeID) string { return ProbePrefix + "invitations/" + node.String() }
 
 // UnsafeEndpointKey keeps nodes from starting through one endpoint. The store behind it may be sound for the others.
-func UnsafeEndpointKey(endpoint string) string {
-	return fmt.Sprintf("%sendpoint-%08x", UnsafePrefix, Checksum([]byte(endpoint)))
-}
+func UnsafeEndpointKey(endpoint string) string { return unsafeEndpointKey(Checksum([]byte(endpoint))) }
+
+func unsafeEndpointKey(hash uint32) string { return fmt.Sprintf("%sendpoint-%08x", UnsafePrefix, hash) }
 
 // CatalogCheckpointKey is for the fold of the catalog's first so many slots.
 func CatalogCheckpointKey(slots int64) string {
@@ -108,6 +108,10 @@ func CheckpointPartKey(lane LaneID, next Position, part int) string {
 	return fmt.Sprintf("%s%s/%05d", CheckpointPartsPrefix(lane), next.key(), part)
 }
 
+func fragmentKey(lane LaneID, next Position, checksum uint32, number int) string {
+	return fmt.Sprintf("%s%s/root-%08x-%05d", CheckpointPartsPrefix(lane), next.key(), checksum, number)
+}
+
 // PartsGuardKey sorts before the parts of every epoch but a lane's first, and release 0.1 reads it as a part of the last epoch that there can be.
 func PartsGuardKey(lane LaneID) string {
 	return fmt.Sprintf("%s%020d/0/guard", CheckpointPartsPrefix(lane), math.MaxInt32)
@@ -118,60 +122,3 @@ func (p Position) key() string { return fmt.Sprintf("%010d/%019d", p.Epoch, p.Sl
 func (p Position) inverse() Position {
 	return Position{math.MaxInt32 - p.Epoch, math.MaxInt64 - p.Slot}
 }
-
-// ParseOpenKey is the inverse of OpenKey.
-func ParseOpenKey(key string) (lane LaneID, epoch Epoch, err error) {
-	if _, err := fmt.Sscanf(key, EpochsPrefix+"%d/%d", &lane, &epoch); err != nil || lane < 0 || epoch < 0 {
-		return 0, 0, strayKey(key)
-	}
-	return lane, epoch, nil
-}
-
-// ParseSlotKey is the inverse of SlotKey.
-func ParseSlotKey(lane LaneID, key string) (Position, error) {
-	return parsePosition(key, SlotsPrefix(lane))
-}
-
-// ParseCheckpointKey is the inverse of CheckpointKey.
-func ParseCheckpointKey(lane LaneID, key string) (Position, error) {
-	p, err := parsePosition(key, CheckpointsPrefix(lane))
-	if err == nil && key != CheckpointKey(lane, p.inverse()) {
-		err = strayKey(key)
-	}
-	return p.inverse(), err
-}
-
-// ParseCheckpointPartKey returns the position of the checkpoint that a part or a fragment belongs to.
-func ParseCheckpointPartKey(lane LaneID, key string) (Position, error) {
-	if key == PartsGuardKey(lane) {
-		return Position{}, strayKey(key)
-	}
-	return parsePosition(key, CheckpointPartsPrefix(lane))
-}
-
-func parsePosition(key, prefix string) (p Position, err error) {
-	_, err = fmt.Sscanf(strings.TrimPrefix(key, prefix), "%d/%d", &p.Epoch, &p.Slot)
-	if err != nil || p.Epoch < 0 || p.Slot < 0 {
-		return Position{}, strayKey(key)
-	}
-	return p, nil
-}
-
-// ParseIDBlockKey is the inverse of IDBlockKey.
-func ParseIDBlockKey(key string) (block int64, err error) {
-	if _, err := fmt.Sscanf(key, IDBlocksPrefix+"%d", &block); err != nil || block < 0 || key != IDBlockKey(math.MaxInt64-block) {
-		return 0, strayKey(key)
-	}
-	return math.MaxInt64 - block, nil
-}
-
-// ParseHeartbeatKey is the inverse of HeartbeatKey.
-func ParseHeartbeatKey(key string) (NodeID, error) {
-	var id uint64
-	if _, err := fmt.Sscanf(key, HeartbeatsPrefix+"%x", &id); err != nil {
-		return 0, strayKey(key)
-	}
-	return NodeID(id), nil
-}
-
-func strayKey(key string) error { return InObject(key, Damaged("not a key that Driftlog writes")) }

@@ -163,6 +163,24 @@ func FirstWanted(ctx context.Context, c Client, r Request, listed Result, wanted
 	return nil, listed.Err
 }
 
+// ListWanted lists up to r.Limit objects that are wanted. The others, such as those of a cluster below the prefix, do not count, however many they are.
+func ListWanted(ctx context.Context, c Client, r Request, wanted func(key string) bool) (found []Object, _ error) {
+	for limit := r.Limit; ; r.Limit = max(limit, MaxListKeys) {
+		page, err := Do(ctx, c, r).Listing()
+		if err != nil {
+			return nil, err
+		}
+		for _, object := range page {
+			if r.After = object.Key; len(found) < limit && wanted(object.Key) {
+				found = append(found, object)
+			}
+		}
+		if len(found) == limit || len(page) < r.Limit {
+			return found, nil
+		}
+	}
+}
+
 // decisive reports whether the store has said what it holds.
 func decisive(err error) bool {
 	_, short := errors.AsType[*ShortPage](err)

@@ -39,17 +39,13 @@ func PreviewCensus(ctx context.Context, client store.Client, clock func() time.T
 type redating func(date, newest time.Time) (time.Time, error)
 
 func takeCensus(ctx context.Context, client store.Client, redate redating) (census Census, err error) {
-	listing, err := store.Do(ctx, client, store.Request{Op: store.List, Class: store.Flush, Key: format.HeartbeatsPrefix, Limit: maxNodesListed}).Listing()
+	listing, err := listHeartbeats(ctx, client)
 	if err != nil {
 		return nil, err
 	}
 	if len(listing) == maxNodesListed {
 		return nil, fmt.Errorf("there are more than %d heartbeats", maxNodesListed)
 	}
-	listing = slices.DeleteFunc(listing, func(o store.Object) bool {
-		_, stray := format.ParseHeartbeatKey(o.Key)
-		return stray != nil
-	})
 	now, err := censusTime(client.Time(), listing, redate)
 	if err != nil {
 		return nil, err

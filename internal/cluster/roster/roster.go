@@ -117,7 +117,7 @@ func (r *Roster) put(ctx context.Context, key string, object []byte) bool {
 
 // list finds the nodes that this node has not heard of, and the long dead.
 func (r *Roster) list(ctx context.Context) error {
-	listing, err := store.Do(ctx, r.Client, store.Request{Op: store.List, Class: store.Flush, Key: format.HeartbeatsPrefix, Limit: maxNodesListed}).Listing()
+	listing, err := listHeartbeats(ctx, r.Client)
 	if err != nil {
 		return err
 	}
@@ -126,9 +126,9 @@ func (r *Roster) list(ctx context.Context) error {
 	view := r.View()
 	now := listedAt(listing, view.Self.ID, r.Client.Time())
 	for _, object := range listing {
-		id, err := format.ParseHeartbeatKey(object.Key)
+		id, _ := format.ParseHeartbeatKey(object.Key)
 		switch age := now.Sub(object.Modified); {
-		case err != nil || slices.ContainsFunc(view.Nodes, func(m *format.Statement) bool { return m.ID == id }):
+		case slices.ContainsFunc(view.Nodes, func(m *format.Statement) bool { return m.ID == id }):
 		case age > deleteAfter:
 			dead = append(dead, object.Key, format.TrialKey(id))
 		case age < staleAfter:
@@ -139,6 +139,13 @@ func (r *Roster) list(ctx context.Context) error {
 	r.Update(Observer.Listed)
 	r.dead.Store(&dead)
 	return err
+}
+
+func listHeartbeats(ctx context.Context, client store.Client) ([]store.Object, error) {
+	return store.ListWanted(ctx, client, store.Request{Op: store.List, Class: store.Flush, Key: format.HeartbeatsPrefix, Limit: maxNodesListed}, func(key string) bool {
+		_, stray := format.ParseHeartbeatKey(key)
+		return stray == nil
+	})
 }
 
 // listedAt is the time by the clock that has dated the heartbeats. An answer's date may be a proxy's, or in doubt,

@@ -224,7 +224,10 @@ func (c *Chores) Reclaim(ctx context.Context) (deleted int, found bool, err erro
 
 // newestHistory is empty if the lane has no checkpoint, or has just replaced it.
 func newestHistory(ctx context.Context, client store.Client, lane format.LaneID) (history archive.History, err error) {
-	listing, err := store.Do(ctx, client, store.Request{Op: store.List, Class: store.Collect, Key: format.CheckpointsPrefix(lane), Limit: 1}).Listing()
+	listing, err := store.ListWanted(ctx, client, store.Request{Op: store.List, Class: store.Collect, Key: format.CheckpointsPrefix(lane), Limit: 1}, func(key string) bool {
+		_, stray := format.ParseCheckpointKey(lane, key)
+		return stray == nil
+	})
 	if len(listing) == 0 {
 		return history, err
 	}

@@ -70,6 +70,24 @@ func TestARecordAgainstTheStoreIsRemovedOnlyIfTheStorePasses(t *testing.T) {
 	wantFinding(t, Run(t.Context(), bucket, false), check, OK, "no node")
 }
 
+func TestOnlyNodesRecordsAreRemovedFromTheirFolder(t *testing.T) {
+	bucket := driver.NewMemory()
+	keys := []string{format.UnsafeStoreKey, format.UnsafePrefix + format.ClusterKey, format.UnsafeStoreKey + "/" + format.ClusterKey}
+	for slot := range int64(store.MaxListKeys) { // they sort before the record
+		keys = append(keys, format.UnsafePrefix+format.CatalogKey(slot))
+	}
+	for _, key := range keys {
+		if err := bucket.Put(t.Context(), key, nil); err != nil {
+			t.Fatal(err)
+		}
+	}
+	wantFinding(t, Run(t.Context(), bucket, true), "nodes' findings", OK, "removed "+format.UnsafeStoreKey+":")
+	wantFinding(t, Run(t.Context(), bucket, false), "nodes' findings", OK, "no node")
+	if left, err := bucket.List(t.Context(), format.UnsafePrefix, "", len(keys)); len(left) != len(keys)-1 {
+		t.Errorf("%d of another cluster's %d objects are left: %v", len(left), len(keys)-1, err)
+	}
+}
+
 // examineSettings takes an empty rule to mean that the rules may not be read, and that puts say when they expire.
 func examineSettings(t *testing.T, rule, versioning string) []Finding {
 	local, err := localstore.New(localstore.Config{})

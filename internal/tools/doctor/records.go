@@ -14,15 +14,13 @@ import (
 
 // records looks for what nodes have proved against the store. It is the last check, since it removes nothing unless all have passed.
 func (e *exam) records(ctx context.Context) (Verdict, string) {
-	listed, err := store.Do(ctx, e.client, store.Request{Op: store.List, Key: format.UnsafePrefix, Limit: store.MaxDeleteKeys}).Listing()
+	listed, err := store.ListWanted(ctx, e.client, store.Request{Op: store.List, Key: format.UnsafePrefix, Limit: store.MaxDeleteKeys}, format.IsUnsafeKey)
 	if err != nil {
 		return Failed, err.Error()
 	}
 	var keys []string
 	for _, object := range listed {
-		if object.Key != format.UnsafePrefix { // a folder's marker
-			keys = append(keys, object.Key)
-		}
+		keys = append(keys, object.Key)
 	}
 	if len(keys) == 0 {
 		return OK, "no node has recorded that the store is unsafe"

@@ -1,0 +1,49 @@
+package roster
+
+import (
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"driftlog/internal/cluster/routing"
+	"driftlog/internal/format"
+	"driftlog/internal/store/driver"
+)
+
+func TestOthersObjectsAmongTheHeartbeatsAreKeptAndHideNoNode(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const self, dead, living = 1, 2, 0xf << 60
+		bucket := driver.NewMemory()
+		put := func(keys ...string) {
+			for _, key := range keys {
+				if err := bucket.Put(t.Context(), key, nil); err != nil {
+					t.Fatal(err)
+				}
+			}
+		}
+		strays := []string{"members/alice.csv", "members/cluster", format.HeartbeatKey(dead) + "/cluster"}
+		for slot := range int64(maxNodesListed) {
+			strays = append(strays, format.HeartbeatsPrefix+format.CatalogKey(slot))
+		}
+		put(append(strays, format.HeartbeatKey(dead))...)
+		time.Sleep(2 * deleteAfter)
+		put(format.HeartbeatKey(living))
+
+		client := &readers{Client: driver.NewDriver(bucket, driver.DriverOptions{})}
+		roster := &Roster{
+			Client: client, View: func() *routing.View { return &routing.View{Self: &format.Statement{ID: self}} },
+			Update: func(func(Observer)) {}, Serving: func() bool { return false },
+		}
+		roster.Join(t.Context())
+		if err := roster.clearDead(t.Context()); err != nil {
+			t.Fatal(err)
+		}
+		if left, err := bucket.List(t.Context(), format.HeartbeatsPrefix, "", 2*maxNodesListed); len(left) != len(strays)+2 {
+			t.Errorf("%d objects are left, of two heartbeats and %d others: %v", len(left), len(strays), err)
+		}
+		if !slices.Equal(client.keys, []string{format.HeartbeatKey(living)}) {
+			t.Errorf("the heartbeats that were read are %q", client.keys)
+		}
+	})
+}
