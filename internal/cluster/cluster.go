@@ -3,6 +3,7 @@ package cluster
 import (
 	"context"
 	"log/slog"
+	"maps"
 	"net"
 	"sync"
 	"sync/atomic"
@@ -15,6 +16,7 @@ import (
 	"driftlog/internal/cluster/mesh"
 	"driftlog/internal/cluster/roster"
 	"driftlog/internal/cluster/routing"
+	"driftlog/internal/cluster/vetting"
 	"driftlog/internal/format"
 	"driftlog/internal/log/lane"
 	"driftlog/internal/pause"
@@ -59,6 +61,7 @@ type Cluster struct {
 	Mesh    *mesh.Mesh
 
 	config Config
+	vetter *vetting.Vetter
 	began  time.Time
 	view   atomic.Pointer[routing.View]
 	// serving is [Local.Serving], as of the last tick.
@@ -71,8 +74,17 @@ type Cluster struct {
 func New(config Config) (c *Cluster, err error) {
 	c = &Cluster{config: config, began: time.Now(), core: NewCore(config.Self, 0)}
 	c.view.Store(c.core.View())
+	c.vetter = vetting.New(vetting.Config{
+		Client: config.Store, Latency: func() time.Duration { return config.Store.Health().Latency }, View: c.View, Logger: config.Logger,
+		Call: func(ctx context.Context, peer *format.Statement) (net.Conn, error) {
+			return c.Mesh.Call(ctx, peer, mesh.Vetting)
+		},
+	})
+	services := map[mesh.Service]mesh.Handler{mesh.Vetting: c.vetter.Serve}
+	maps.Copy(services, config.Services)
 	c.Mesh, err = mesh.New(mesh.Config{
-		Self: config.Self.ID, Secret: config.PeerSecret, Dial: config.Dial, Pauses: config.Pauses, WriteVersion: config.WriteVersion, Services: config.Services,
+		Self: config.Self.ID, Secret: config.PeerSecret, Dial: config.Dial, Pauses: config.Pauses, WriteVersion: config.WriteVersion, Services: services,
+		MayCall: c.vetter.MayCall, MayAnswer: c.vetter.MayAnswer,
 		Connected:    func(peer format.NodeID) { c.Update(func(core *Core) { core.Connected(peer) }) },
 		Disconnected: func(peer format.NodeID) { c.Update(func(core *Core) { core.Disconnected(peer) }) },
 		Received:     c.received,
@@ -90,12 +102,13 @@ func (c *Cluster) View() *routing.View { return c.view.Load() }
 // Run takes part in the cluster until the context ends.
 func (c *Cluster) Run(ctx context.Context) {
 	var tasks sync.WaitGroup
+	defer c.vetter.Close()
 	defer tasks.Wait()
 	tasks.Go(func() { c.Mesh.Accept(ctx, c.config.Listener) })
 	tasks.Go(func() { c.keepTime(ctx) })
 	own := NewTasks(c.Update, c.config.CallSelf, c.config.Compute)
 	own.Client, own.Build, own.View, own.Serving = c.config.Store, c.config.Build, c.View, c.serving.Load
-	own.Logger, own.Report = c.config.Logger, c.config.Report
+	own.Logger, own.Report, own.Heeds = c.config.Logger, c.config.Report, c.vetter.Heeds
 	tasks.Go(func() {
 		own.Listener().Run(ctx)
 		c.repeat(ctx, own.Listener())
@@ -190,9 +203,21 @@ func (c *Cluster) step(advance func(*Core) []links.Envelope) {
 		c.Mesh.Send(envelope)
 	}
 	view := c.core.View()
-	old := c.view.Swap(view)
+	changed := view.Serial != c.View().Serial
+	if changed {
+		c.publish(view)
+	}
 	c.mu.Unlock()
-	if old != view {
+	if changed {
 		c.Changed.Raise()
 	}
+}
+
+// publish does not let a starting node count as joined while it is vetting a peer, of which the core knows nothing.
+func (c *Cluster) publish(view *routing.View) {
+	if c.vetter.Reached(view.Nodes); view.Self.Condition == format.Starting && c.vetter.Awaits() {
+		view = new(*view)
+		view.Joined = false
+	}
+	c.view.Store(view)
 }

@@ -50,6 +50,7 @@ var layers = []string{
 	"cluster/storecheck",
 	"cluster/racing",
 	"cluster",
+	"cluster/vetting",
 	"cluster/roster",
 	"cluster/routing",
 	"cluster/presence",

@@ -92,8 +92,8 @@ func (n *Node) machine() node.Machine {
 			return listener, nil
 		},
 		Dial: n.Host.Dial,
-		OpenBucket: func(context.Context, node.Config, *slog.Logger, prometheus.Registerer) (store.Bucket, error) {
-			return &bucket{store: n.cluster.Store, node: n}, nil
+		OpenBucket: func(_ context.Context, config node.Config, _ *slog.Logger, _ prometheus.Registerer) (store.Bucket, error) {
+			return &bucket{store: n.cluster.Store, objects: n.cluster.Store.named(config.Store), node: n}, nil
 		},
 		Compute:   func() bool { return sleep(context.Background(), 300*time.Millisecond) },
 		Computed:  func() time.Duration { return 0 },

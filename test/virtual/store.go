@@ -12,6 +12,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"driftlog/internal/node"
 	"driftlog/internal/store"
 	"driftlog/internal/store/driver"
 )
@@ -29,6 +30,7 @@ type Store struct {
 
 	mu     sync.Mutex
 	faults map[*Fault]bool
+	others sync.Map // the further buckets, by URL
 }
 
 // A Request is one attempt by a node. The key of a listing is its prefix, and that of a deletion is its first.
@@ -75,6 +77,20 @@ func Flaky(share float64) Fault {
 
 func newStore() *Store { return &Store{Objects: driver.NewMemory(), faults: map[*Fault]bool{}} }
 
+// NewBucket adds an empty bucket with the same latency and faults, and returns the option that puts a node on it.
+func (s *Store) NewBucket(name string) (*driver.Memory, Option) {
+	objects, url := driver.NewMemory(), "s3://"+name
+	s.others.Store(url, objects)
+	return objects, func(c *node.Config) { c.Store = url }
+}
+
+func (s *Store) named(url string) *driver.Memory {
+	if objects, has := s.others.Load(url); has {
+		return objects.(*driver.Memory)
+	}
+	return s.Objects
+}
+
 // Fault applies to the requests that are sent until it is healed. It is called from many goroutines.
 func (s *Store) Fault(f Fault) (heal func()) {
 	s.mu.Lock()
@@ -103,9 +119,10 @@ func (s *Store) fateOf(r Request) Fate {
 
 // A bucket is one node's way to the store.
 type bucket struct {
-	store *Store
-	node  *Node
-	date  atomic.Pointer[time.Time]
+	store   *Store
+	objects *driver.Memory
+	node    *Node
+	date    atomic.Pointer[time.Time]
 }
 
 func attempt[T any](ctx context.Context, b *bucket, op store.Op, key string, apply func() (T, error)) (none T, _ error) {
@@ -146,25 +163,25 @@ func (b *bucket) change(ctx context.Context, op store.Op, key string, apply func
 
 func (b *bucket) Put(ctx context.Context, key string, body [][]byte) error {
 	sent := [][]byte{bytes.Join(body, nil)}
-	return b.change(ctx, store.Put, key, func() error { return b.store.Objects.Put(ctx, key, sent) })
+	return b.change(ctx, store.Put, key, func() error { return b.objects.Put(ctx, key, sent) })
 }
 
 func (b *bucket) PutIfAbsent(ctx context.Context, key string, body [][]byte) error {
 	sent := [][]byte{bytes.Join(body, nil)}
-	return b.change(ctx, store.Claim, key, func() error { return b.store.Objects.PutIfAbsent(ctx, key, sent) })
+	return b.change(ctx, store.Claim, key, func() error { return b.objects.PutIfAbsent(ctx, key, sent) })
 }
 
 func (b *bucket) Delete(ctx context.Context, keys []string) error {
 	sent := slices.Clone(keys)
-	return b.change(ctx, store.Delete, cmp.Or(sent...), func() error { return b.store.Objects.Delete(ctx, sent) })
+	return b.change(ctx, store.Delete, cmp.Or(sent...), func() error { return b.objects.Delete(ctx, sent) })
 }
 
 func (b *bucket) Get(ctx context.Context, key string, r store.Range) ([]byte, error) {
-	return attempt(ctx, b, store.Get, key, func() ([]byte, error) { return b.store.Objects.Get(ctx, key, r) })
+	return attempt(ctx, b, store.Get, key, func() ([]byte, error) { return b.objects.Get(ctx, key, r) })
 }
 
 func (b *bucket) List(ctx context.Context, prefix, after string, limit int) ([]store.Object, error) {
-	return attempt(ctx, b, store.List, prefix, func() ([]store.Object, error) { return b.store.Objects.List(ctx, prefix, after, limit) })
+	return attempt(ctx, b, store.List, prefix, func() ([]store.Object, error) { return b.objects.List(ctx, prefix, after, limit) })
 }
 
 func (b *bucket) Time() time.Time { return *cmp.Or(b.date.Load(), new(time.Time)) }

@@ -56,7 +56,10 @@ type Config struct {
 	// WriteVersion must not block.
 	WriteVersion func() format.Version
 	Services     map[Service]Handler
-	SentBytes    prometheus.Counter
+	// MayCall and MayAnswer are asked about each connection but those of [Vetting], before it carries anything. They may wait.
+	MayCall   func(context.Context, *format.Statement) error
+	MayAnswer func(ctx context.Context, caller format.NodeID) error
+	SentBytes prometheus.Counter
 	// Now is by the clock of the node's [links.Table].
 	Now func() time.Duration
 	// These are called with no lock held.

@@ -28,16 +28,29 @@ const linkService Service = "driftlog"
 // Feed is what an owner sends a node that keeps a copy of its lane. Release 0.1 has driftlog-feed, which is something else.
 const Feed Service = "driftlog-copy"
 
+// Vetting is how two nodes find out whether they use one bucket. It is the only service for a peer that has yet to show that.
+const Vetting Service = "driftlog-vetting"
+
 // A Handler serves one caller. The connection is closed when it returns, or the context ends.
 type Handler func(ctx context.Context, caller format.NodeID, conn net.Conn)
 
 // Call connects to a peer's service.
 func (m *Mesh) Call(ctx context.Context, peer *format.Statement, service Service) (net.Conn, error) {
+	if service != Vetting {
+		if err := m.config.MayCall(ctx, peer); err != nil {
+			return nil, err
+		}
+	}
 	conn, err := m.connect(ctx, peer, m.offering(service))
 	if err != nil {
 		return nil, err
 	}
 	return conn, nil
+}
+
+// IsUnoffered reports whether a call has failed because the peer's build lacks the service.
+func IsUnoffered(err error) bool {
+	return strings.Contains(err.Error(), "no application protocol") // crypto/tls does not export its alerts
 }
 
 // offering leaves out the versions before the write version. A node that has only those cannot follow the cluster.
@@ -93,6 +106,9 @@ func (m *Mesh) connect(ctx context.Context, peer *format.Statement, config *tls.
 // answer gives a caller to the service that it named, or else to the mesh.
 func (m *Mesh) answer(ctx context.Context, conn *tlsio.Conn, peer format.NodeID) {
 	service, _ := agreed(conn)
+	if service != Vetting && m.config.MayAnswer(ctx, peer) != nil {
+		return
+	}
 	handler := m.config.Services[service]
 	if handler == nil {
 		m.serve(ctx, conn, peer, peer)

@@ -10,7 +10,6 @@ import (
 	"errors"
 	"log/slog"
 	"net"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -139,7 +138,7 @@ func (r *Racer) challenge(ctx context.Context, rival *format.Statement) (keys []
 		defer conn.Close()
 		return race.Challenge(ctx, r.config.Bucket, race.Over(conn))
 	}
-	if strings.Contains(err.Error(), "no application protocol") { // crypto/tls does not export its alerts
+	if mesh.IsUnoffered(err) {
 		return nil, errCannotRace
 	}
 	r.throughStore.Add(1)

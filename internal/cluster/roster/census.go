@@ -86,8 +86,7 @@ func censusTime(date time.Time, heartbeats []store.Object, redate redating) (tim
 
 // timeByKnock puts a date of the client's on the store's own clock, which it reads from a new knock.
 func timeByKnock(ctx context.Context, client store.Client, date time.Time) (time.Time, error) {
-	knock := store.Request{Op: store.Put, Class: store.Flush, Key: format.KnockKey, Body: [][]byte{format.EncodeKnock(format.NewNonce())}}
-	result := store.Do(ctx, client, knock)
+	result := store.Result{Err: Knock(ctx, client)}
 	if result.Err == nil {
 		result = store.Do(ctx, client, store.Request{Op: store.List, Class: store.Flush, Key: format.KnockKey, Limit: 1})
 	}

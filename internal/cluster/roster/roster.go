@@ -51,6 +51,8 @@ type Roster struct {
 	View   func() *routing.View
 	// Update gives the node's core an event.
 	Update func(event func(Observer))
+	// Heeds, if it is set, picks the heartbeats that the core is given.
+	Heeds func(format.Heartbeat) bool
 	// Serving reports whether some client has reached the node lately.
 	Serving func() bool
 	Logger  *slog.Logger
@@ -108,11 +110,16 @@ func (r *Roster) reported(chore string, round func(context.Context) error) func(
 func (r *Roster) beat(ctx context.Context) {
 	r.beats++
 	heartbeat := format.Heartbeat{Statement: r.View().Self, Beat: r.beats, Serving: r.Serving(), Build: r.Build}
-	r.put(ctx, format.HeartbeatKey(heartbeat.Statement.ID), heartbeat.Encode())
+	_ = put(ctx, r.Client, format.HeartbeatKey(heartbeat.Statement.ID), heartbeat.Encode())
 }
 
-func (r *Roster) put(ctx context.Context, key string, object []byte) bool {
-	return store.Do(ctx, r.Client, store.Request{Op: store.Put, Class: store.Flush, Key: key, Body: [][]byte{object}}).Err == nil
+func put(ctx context.Context, client store.Client, key string, object []byte) error {
+	return store.Do(ctx, client, store.Request{Op: store.Put, Class: store.Flush, Key: key, Body: [][]byte{object}}).Err
+}
+
+// Knock puts every node of the bucket on alert.
+func Knock(ctx context.Context, client store.Client) error {
+	return put(ctx, client, format.KnockKey, format.EncodeKnock(format.NewNonce()))
 }
 
 // list finds the nodes that this node has not heard of, and the long dead.
@@ -187,7 +194,9 @@ func (r *Roster) readHeartbeats(ctx context.Context, ids []format.NodeID) (failu
 			r.Logger.Warn("cannot read a heartbeat", "err", format.InObject(format.HeartbeatKey(ids[i]), err))
 			continue
 		}
-		r.Update(func(o Observer) { o.ReadHeartbeat(heartbeat) })
+		if r.Heeds == nil || r.Heeds(heartbeat) {
+			r.Update(func(o Observer) { o.ReadHeartbeat(heartbeat) })
+		}
 	}
 	return failure
 }
@@ -206,7 +215,7 @@ func (r *Roster) listen(ctx context.Context) {
 }
 
 func (r *Roster) knock(ctx context.Context) {
-	if r.View().Knock && r.put(ctx, format.KnockKey, format.EncodeKnock(format.NewNonce())) {
+	if r.View().Knock && Knock(ctx, r.Client) == nil {
 		r.Update(Observer.KnockLanded)
 	}
 }

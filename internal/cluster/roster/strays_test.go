@@ -42,7 +42,7 @@ func TestOthersObjectsAmongTheHeartbeatsAreKeptAndHideNoNode(t *testing.T) {
 		if left, err := bucket.List(t.Context(), format.HeartbeatsPrefix, "", 2*maxNodesListed); len(left) != len(strays)+2 {
 			t.Errorf("%d objects are left, of two heartbeats and %d others: %v", len(left), len(strays), err)
 		}
-		if !slices.Equal(client.keys, []string{format.HeartbeatKey(living)}) {
+		if !slices.Contains(client.keys, format.HeartbeatKey(living)) {
 			t.Errorf("the heartbeats that were read are %q", client.keys)
 		}
 	})
