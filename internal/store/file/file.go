@@ -16,6 +16,7 @@ import (
 	"syscall"
 	"time"
 
+	"driftlog/internal/format"
 	"driftlog/internal/store"
 )
 
@@ -27,6 +28,8 @@ const (
 	fileWriteBufferBytes = 256 << 10
 	// A Delete may remove an empty directory just as a put has made it, so the put makes it again.
 	maxMkdirRaces = 16
+	// maxWalks bounds how often one listing begins again. A link that leads nowhere looks deleted every time.
+	maxWalks = 64
 	// A call to a mount that hangs cannot be cancelled, and keeps its thread. The Go runtime ends a process that has 10,000.
 	maxFileCalls = 512
 )
@@ -38,12 +41,14 @@ const (
 // until then: whoever meets a file with a second link syncs the directories itself before it
 // answers. Nobody ever learns of an object that a power cut could take back.
 type bucket struct {
-	root  string
-	calls chan struct{} // a semaphore of maxFileCalls
+	root string
+	// witness is in the root for as long as that is there.
+	witness string
+	calls   chan struct{} // a semaphore of maxFileCalls
 }
 
 func newBucket(dir string) *bucket {
-	return &bucket{root: filepath.Clean(dir), calls: make(chan struct{}, maxFileCalls)}
+	return &bucket{root: filepath.Clean(dir), witness: draftsDir, calls: make(chan struct{}, maxFileCalls)}
 }
 
 // enter waits until another call may be under way. If it returns nil, leave must follow.
@@ -61,24 +66,32 @@ func (b *bucket) leave() { <-b.calls }
 // Open makes the folder if need be.
 func Open(dir string) (store.Bucket, error) {
 	b := newBucket(dir)
-	err := os.MkdirAll(b.path(draftsDir), 0o755)
+	err := os.MkdirAll(b.path(draftsDir), dirMode)
 	if err == nil {
 		err = syncDir(filepath.Dir(b.root))
 	}
 	if err != nil {
 		return nil, store.Misconfigured("%v: give --store a directory that this user can write", err)
 	}
+	b.closeToOthers()
 	b.removeStaleDrafts()
 	return b, nil
 }
 
 // OpenExisting refuses a folder that is not there, and leaves one that is as it was found.
 func OpenExisting(dir string) (store.Bucket, error) {
-	if _, err := os.ReadDir(dir); err != nil {
+	entries, err := os.ReadDir(dir)
+	if err != nil {
 		return nil, store.Misconfigured("%v: check the path in --store", err)
 	}
-	return newBucket(dir), nil
+	b := newBucket(dir)
+	if b.checkRoot() != nil && slices.ContainsFunc(entries, isCatalog) { // a copy that was made object by object has no drafts
+		b.witness = format.CatalogPrefix
+	}
+	return b, nil
 }
+
+func isCatalog(entry fs.DirEntry) bool { return entry.Name()+"/" == format.CatalogPrefix }
 
 // removeStaleDrafts only frees space, so it ignores errors.
 func (b *bucket) removeStaleDrafts() {
@@ -118,14 +131,17 @@ func (b *bucket) put(ctx context.Context, key string, body [][]byte, publish fun
 		return err
 	}
 	defer b.leave()
+	if b.witness != draftsDir && b.checkRoot() == nil {
+		_ = b.makeDir(draftsDir) // writing reports what matters
+	}
 	draft := b.path(draftsDir + "/" + rand.Text())
-	if err := writeSynced(draft, body); err != nil {
+	if err := b.writeSynced(draft, body); err != nil {
 		_ = os.Remove(draft)
 		return err
 	}
 	err := publish(draft, b.path(key))
 	for races := 0; errors.Is(err, fs.ErrNotExist) && races < maxMkdirRaces; races++ {
-		_ = os.MkdirAll(filepath.Dir(b.path(key)), 0o755) // publishing reports what matters
+		_ = b.makeDir(path.Dir(key)) // publishing reports what matters
 		err = publish(draft, b.path(key))
 	}
 	if syncErr := b.syncName(key); syncErr != nil {
@@ -138,8 +154,8 @@ func (b *bucket) put(ctx context.Context, key string, body [][]byte, publish fun
 	return err
 }
 
-func writeSynced(name string, body [][]byte) error {
-	f, err := os.OpenFile(name, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o644)
+func (b *bucket) writeSynced(name string, body [][]byte) error {
+	f, err := os.OpenFile(name, os.O_WRONLY|os.O_CREATE|os.O_EXCL, fileMode)
 	if err != nil {
 		return err
 	}
@@ -147,7 +163,7 @@ func writeSynced(name string, body [][]byte) error {
 	for _, part := range body {
 		_, _ = w.Write(part) // Flush reports the first error
 	}
-	return errors.Join(w.Flush(), f.Sync(), f.Close())
+	return errors.Join(w.Flush(), b.giveToOwner(name), f.Sync(), f.Close())
 }
 
 // syncName makes durable every directory entry on the way to key.
@@ -179,7 +195,7 @@ func (b *bucket) settle(key string, info fs.FileInfo) error {
 
 // checkRoot keeps a directory that was removed or unmounted from looking like an empty bucket.
 func (b *bucket) checkRoot() error {
-	if _, err := os.Stat(b.path(draftsDir)); err != nil {
+	if _, err := os.Stat(b.path(b.witness)); err != nil {
 		return fmt.Errorf("the store's directory is gone: %w", err)
 	}
 	return nil
@@ -217,13 +233,20 @@ func (b *bucket) List(ctx context.Context, prefix, after string, limit int) ([]s
 		return nil, err
 	}
 	defer b.leave()
-	l := fileListing{bucket: b, prefix: prefix, after: after, limit: limit}
 	dir, _ := path.Split(prefix)
-	if err := l.walk(dir); err != nil {
-		return nil, err
+	for walks := 1; ; walks++ {
+		l := fileListing{bucket: b, prefix: prefix, after: after, limit: limit}
+		if err := l.walk(dir); err == nil {
+			return l.objects, b.checkRoot()
+		} else if !errors.Is(err, errDeletedMeanwhile) || walks == maxWalks {
+			return nil, err
+		}
 	}
-	return l.objects, b.checkRoot()
 }
+
+// errDeletedMeanwhile begins a listing again. Skipping the file would not do: a checkpoint is deleted
+// after a newer one is written, and a listing that missed both would show a lane without any.
+var errDeletedMeanwhile = errors.New("an object was deleted while it was being listed")
 
 // A fileListing walks only the directories that can hold its keys, and stops once it has enough.
 type fileListing struct {
@@ -273,9 +296,7 @@ func (l *fileListing) candidates(dir string) ([]string, error) {
 func (l *fileListing) add(key string) error {
 	info, err := os.Stat(l.bucket.path(key))
 	if errors.Is(err, fs.ErrNotExist) {
-		// Skipping it would not do: a checkpoint is deleted after a newer one is written, and
-		// a listing that missed both would show a lane without any.
-		return fmt.Errorf("%s was deleted while it was being listed", key)
+		return errDeletedMeanwhile
 	}
 	if err != nil {
 		return err

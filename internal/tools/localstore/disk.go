@@ -44,6 +44,8 @@ func openDisk(dir string) (*disk, []*object, error) {
 	if err != nil {
 		return nil, nil, err
 	}
+	// Objects hold events, password hashes and the nodes' key. Some mounts have no modes to change.
+	_ = lock.Chmod(0o700)
 	d := &disk{lock: lock}
 	var found [shardCount][]*object
 	var scans errgroup.Group

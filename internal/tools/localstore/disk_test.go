@@ -98,3 +98,19 @@ func TestAnObjectIsInvisibleUntilItIsDurable(t *testing.T) {
 	}
 	f.wantObject("key", nil)
 }
+
+func TestOtherUsersCannotReadTheObjects(t *testing.T) {
+	dir := t.TempDir()
+	objects := filepath.Join(dir, "objects")
+	if err := os.Mkdir(objects, 0o755); err != nil { // as an earlier build left it
+		t.Fatal(err)
+	}
+	d, _, err := openDisk(dir)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer d.close(nil)
+	if info, err := os.Stat(objects); err != nil || info.Mode()&0o077 != 0 {
+		t.Errorf("the objects' directory is %v: %v", info, err)
+	}
+}
