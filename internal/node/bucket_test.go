@@ -38,3 +38,20 @@ func TestANodeThatWakesInAnotherClustersBucketChangesNothingThere(t *testing.T) 
 		})
 	}
 }
+
+func TestABucketThatHasLostOnlyTheClustersRecordIsNotTakenForEmptied(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		bucket := driver.NewMemory()
+		n := assembleDeafNode(t, bucket)
+		go n.checks.WatchBucket(t.Context())
+		must(t, bucket.Delete(t.Context(), []string{format.ClusterKey}))
+		time.Sleep(time.Minute)
+		must(t, n.checks.HoldWrite(t.Context()))
+
+		must(t, bucket.Put(t.Context(), format.MarkKey, [][]byte{format.EncodeMark(format.NewNonce())}))
+		time.Sleep(3 * time.Second)
+		if err := n.checks.HoldWrite(t.Context()); !errors.Is(err, storecheck.ErrReplaced) {
+			t.Errorf("with another cluster's mark in the bucket, a write gets %v", err)
+		}
+	})
+}

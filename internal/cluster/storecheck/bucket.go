@@ -21,10 +21,23 @@ func (w *Watch) WatchBucket(ctx context.Context) {
 	}
 }
 
-func (w *Watch) checkBucket(ctx context.Context) {
+// holdsCluster reports whether the bucket does, if the store says. One that still has the cluster's mark has lost an object, and has not been emptied.
+func (w *Watch) holdsCluster(ctx context.Context) (holds, known bool) {
 	result := store.Do(ctx, w.Store, store.Request{Op: store.Get, Class: store.Live, Key: format.ClusterKey})
+	if result.Absent() {
+		if holds = w.Store.ShowsMark(ctx); holds {
+			w.complaints.Do(func() {
+				w.Logger.Error("the cluster's record is missing from the bucket: put a copy back", "key", format.ClusterKey)
+			})
+		}
+		return holds, true
+	}
 	record, err := store.Decode(result, format.DecodeCluster)
-	if result.Absent() || err == nil && record.PeerSecret != w.secret {
+	return err == nil && record.PeerSecret == w.secret, err == nil
+}
+
+func (w *Watch) checkBucket(ctx context.Context) {
+	if holds, known := w.holdsCluster(ctx); known && !holds {
 		w.closing.Do(func() {
 			w.Logger.Error("the bucket no longer holds this cluster, so the node serves nothing more; restore the bucket, and restart the node",
 				"store", w.URL, "cluster", w.clusterID)

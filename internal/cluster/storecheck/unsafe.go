@@ -81,8 +81,7 @@ func (w *Watch) condemnOwnBucket(ctx context.Context, evidence string) {
 	if w.checkedAt.Load() == nil {
 		return // the node does not know its cluster yet, and has its races ahead of it
 	}
-	got := store.Do(ctx, w.Store, store.Request{Op: store.Get, Class: store.Live, Key: format.ClusterKey})
-	if record, err := store.Decode(got, format.DecodeCluster); err == nil && record.PeerSecret == w.secret {
+	if holds, _ := w.holdsCluster(ctx); holds {
 		w.Condemn(&race.Unsafe{Evidence: evidence})
 	}
 }

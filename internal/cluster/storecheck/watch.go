@@ -8,8 +8,10 @@ import (
 	"time"
 
 	"golang.org/x/sync/singleflight"
+	"golang.org/x/time/rate"
 
 	"driftlog/internal/pause"
+	"driftlog/internal/store"
 	"driftlog/internal/store/driver"
 	"driftlog/internal/store/race"
 )
@@ -30,10 +32,11 @@ type WatchConfig struct {
 type Watch struct {
 	WatchConfig
 
-	clusterID string
-	secret    [32]byte
-	replaced  chan struct{}
-	closing   sync.Once
+	clusterID  string
+	secret     [32]byte
+	replaced   chan struct{}
+	closing    sync.Once
+	complaints rate.Sometimes
 	// checkedAt is when the last check began that writes were held for. It is nil until the node knows its cluster.
 	checkedAt atomic.Pointer[time.Time]
 	checking  singleflight.Group
@@ -46,7 +49,7 @@ type Watch struct {
 }
 
 func NewWatch(config WatchConfig) *Watch {
-	w := &Watch{WatchConfig: config, replaced: make(chan struct{})}
+	w := &Watch{WatchConfig: config, replaced: make(chan struct{}), complaints: rate.Sometimes{Interval: store.ComplaintInterval}}
 	w.reached, w.reach = context.WithCancel(context.Background())
 	return w
 }

@@ -15,6 +15,18 @@ func (d *Driver) UseMark(mark format.Mark, passedOver func(key string)) {
 	d.marked.Store(&markedBucket{d.bucket, mark, passedOver})
 }
 
+// ShowsMark makes one attempt, and reports whether that has found the driver's mark at [format.MarkKey], which no request can name once there is a mark.
+func (d *Driver) ShowsMark(ctx context.Context) bool {
+	marked := d.marked.Load()
+	if marked == nil || marked.mark == "" {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(ctx, store.GiveUp.At(d.Health().Latency))
+	defer cancel()
+	object, err := d.bucket.Get(ctx, format.MarkKey, store.Range{})
+	return err == nil && format.MarkIn(object) == marked.mark
+}
+
 func (d *Driver) objects() store.Bucket {
 	if marked := d.marked.Load(); marked != nil {
 		return marked
