@@ -49,14 +49,20 @@ func TestAQuestionHasNoEffectIfEitherEndIsPausedDuringItsHandshake(t *testing.T)
 			t.Fatal(err)
 		}
 		newest := func() format.Version { return format.Newest }
-		callee, _ := New(Config{Self: 1, Dial: new(net.Dialer).DialContext, WriteVersion: newest, Pauses: watchOf("callee"), Services: map[Service]Handler{
-			Report: Answer(func(ctx context.Context, _ struct{}) (acted bool, err error) {
-				return pause.PermitOf(ctx).Check() == nil, nil
-			}),
-		}})
+		callee, _ := New(Config{
+			MayCall:   func(context.Context, *format.Statement) error { return nil },
+			MayAnswer: func(context.Context, format.NodeID) error { return nil },
+			Self:      1, Dial: new(net.Dialer).DialContext, WriteVersion: newest, Pauses: watchOf("callee"), Services: map[Service]Handler{
+				Report: Answer(func(ctx context.Context, _ struct{}) (acted bool, err error) {
+					return pause.PermitOf(ctx).Check() == nil, nil
+				}),
+			}})
 		go callee.Accept(t.Context(), hookedListener{listener, func() { slept.Store(true) }})
 
-		caller, _ := New(Config{Self: 2, Dial: new(net.Dialer).DialContext, WriteVersion: newest})
+		caller, _ := New(Config{
+			MayCall:   func(context.Context, *format.Statement) error { return nil },
+			MayAnswer: func(context.Context, format.NodeID) error { return nil },
+			Self:      2, Dial: new(net.Dialer).DialContext, WriteVersion: newest})
 		acted := false
 		ctx := pause.With(t.Context(), watchOf("caller").Permit(time.Now()))
 		err = caller.Ask(ctx, &format.Statement{ID: 1, PeerAddress: listener.Addr().String()}, Report, struct{}{}, &acted)

@@ -49,7 +49,7 @@ func TestACensusHasTheLivingAndNoOthersWhateverDateTheAnswersHave(t *testing.T) 
 			for i, before := range []time.Duration{0, staleAfter, quietInterval} {
 				time.Sleep(before)
 				heartbeat := format.Heartbeat{Statement: &format.Statement{ID: format.NodeID(i + 1)}}
-				r.put(t.Context(), format.HeartbeatKey(heartbeat.Statement.ID), heartbeat.Encode())
+				put(t.Context(), r.Client, format.HeartbeatKey(heartbeat.Statement.ID), heartbeat.Encode())
 			}
 			expect(2)
 			time.Sleep(staleAfter + time.Second)
@@ -64,7 +64,7 @@ func TestAPreviewOfTheCensusWritesNothingAndMissesNoLivingNode(t *testing.T) {
 			date := func() time.Time { return time.Now().Add(skew) }
 			r := &Roster{Client: store.Dated(driver.NewDriver(driver.NewMemory(), driver.DriverOptions{}), date)}
 			heartbeat := format.Heartbeat{Statement: &format.Statement{ID: 1}}
-			r.put(t.Context(), format.HeartbeatKey(1), heartbeat.Encode())
+			put(t.Context(), r.Client, format.HeartbeatKey(1), heartbeat.Encode())
 			for _, nodes := range []int{1, afterCrash} {
 				if census, err := PreviewCensus(t.Context(), r.Client, time.Now); err != nil || len(census) != nodes {
 					t.Errorf("with a skew of %v it has %d nodes, and not %d: %v", skew, len(census), nodes, err)

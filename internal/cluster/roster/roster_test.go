@@ -81,9 +81,9 @@ func TestTheLivingAreToldFromTheDeadWhateverDateTheAnswersHave(t *testing.T) {
 				Update: func(func(Observer)) {}, Serving: func() bool { return false },
 			}
 			dead, living := format.HeartbeatKey(2), format.HeartbeatKey(3)
-			roster.put(t.Context(), dead, nil)
+			put(t.Context(), roster.Client, dead, nil)
 			time.Sleep(deleteAfter)
-			roster.put(t.Context(), living, nil)
+			put(t.Context(), roster.Client, living, nil)
 			time.Sleep(quietInterval)
 			roster.Join(t.Context())
 			if doomed := *roster.dead.Load(); !slices.Equal(client.keys, []string{format.HeartbeatKey(1), living}) || !slices.Equal(doomed, []string{dead, format.TrialKey(2)}) {
