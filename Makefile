@@ -182,11 +182,12 @@ test-deploy: $(HELM) ## Check deploy/ as far as can be without a container engin
 fixture: ## Write test/e2e/testdata/format-N.zip anew; only for a format that was never released
 	go test -tags fixture -count 1 -run WriteFixture ./test/e2e
 
-# Release 0.1, which wrote format 1, and the oldest build that this one runs beside.
+# Release 0.1, which wrote format 1, and the oldest and the last build that this one runs beside.
 FIRST_DRIFTLOG := $(CURDIR)/.cache/driftlog-e8c7b86ea78796fe534c4d537766fc15de413a96/driftlog
 OLD_DRIFTLOG := $(CURDIR)/.cache/driftlog-7108f58a962957fefc748871d53ceab82d951abc/driftlog
+LAST_DRIFTLOG := $(CURDIR)/.cache/driftlog-5b3c11bed619cfd13477e85ced06851b949a4a83/driftlog
 
-$(FIRST_DRIFTLOG) $(OLD_DRIFTLOG): $(CURDIR)/.cache/driftlog-%/driftlog:
+$(FIRST_DRIFTLOG) $(OLD_DRIFTLOG) $(LAST_DRIFTLOG): $(CURDIR)/.cache/driftlog-%/driftlog:
 	@git cat-file -e '$*^{commit}' 2>/dev/null || \
 		{ echo "commit $* is not in this clone, and the old build is made from it: try git fetch --unshallow"; exit 1; }
 	rm -rf $(@D) && mkdir -p $(@D)/source
@@ -197,8 +198,9 @@ $(FIRST_DRIFTLOG) $(OLD_DRIFTLOG): $(CURDIR)/.cache/driftlog-%/driftlog:
 scale: $(FIRST_DRIFTLOG)
 
 .PHONY: test-upgrade
-test-upgrade: $(FIRST_DRIFTLOG) $(OLD_DRIFTLOG) ## Upgrade and roll back a cluster under load, and raise buckets of format 1 (needs git history)
+test-upgrade: $(FIRST_DRIFTLOG) $(OLD_DRIFTLOG) $(LAST_DRIFTLOG) ## Upgrade and roll back a cluster under load, and raise buckets of format 1 (needs git history)
 	FIRST_DRIFTLOG=$(FIRST_DRIFTLOG) OLD_DRIFTLOG=$(OLD_DRIFTLOG) go test -tags upgrade -count 1 -v -run TestUpgrade ./test/e2e
+	OLD_DRIFTLOG=$(LAST_DRIFTLOG) go test -tags upgrade -count 1 -v -run TestUpgrade -skip 'FirstFormat|SleptThroughIt' ./test/e2e
 
 .PHONY: test-zombies
 test-zombies: ## Pause an owner at every step of packing, cleaning, retention and collection
