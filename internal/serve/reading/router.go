@@ -162,44 +162,6 @@ func (rt *Router) firstLane(p format.Partition) (_ format.LaneID, exists bool) {
 	return noLane, false
 }
 
-// Lookup goes to the store for a partition that has no owner, even if its lane is this node's, which can confirm nothing if its puts hang.
-func (rt *Router) Lookup(ctx context.Context, lookups []lane.Lookup) {
-	shares, view, owned := map[source][]*lane.Lookup{}, rt.View(), rt.Owned()
-	for i := range lookups {
-		q := &lookups[i]
-		place, known := view.Partition(q.Partition)
-		if known && rt.Finder(place.Lane).LookBack(q) {
-			continue
-		}
-		from := source{lane: place.Lane, owned: owned[place.Lane]}
-		if first, exists := rt.firstLane(q.Partition); exists {
-			if id, unowned := view.Unowned(q.Partition, first); unowned {
-				from = source{lane: id, traced: true}
-			}
-		}
-		if from.traced || known && (from.owned != nil || replica.Follows(view)) {
-			shares[from] = append(shares[from], q)
-		} else {
-			q.Err = lane.ErrNotOwner
-		}
-	}
-	sideBySide(ctx, rt.Stacks, shares, func(from source, share []*lane.Lookup) {
-		switch {
-		case from.owned != nil:
-			lane.LookUp(ctx, rt.Replicas.Backed(from.owned), rt.Lanes.Stored(), share)
-		case from.traced:
-			rt.Replicas.Traced(ctx, from.lane).LookUp(ctx, rt.Lanes.Stored(), share)
-			for _, q := range share {
-				if q.Err != nil {
-					q.Err = lane.ErrNotOwner // only an owner can say that an object is damaged, and not collected
-				}
-			}
-		default:
-			rt.Replicas.Confirmed(ctx, from.lane).LookUp(ctx, rt.Lanes.Stored(), share)
-		}
-	})
-}
-
 // stackBytes is what a goroutine takes while it waits for a lane's confirmation, with its timer.
 const stackBytes = 8 << 10
 
