@@ -79,6 +79,8 @@ type features struct {
 	written      []*write // in the order of sending
 	transactions map[int64]*transaction
 	begun        []*transaction
+	// latest has each application's.
+	latest map[string]*transaction
 	// logs have the events whose offsets are known, in order.
 	logs                     map[partitionKey][]*write
 	scans, stable, positions []history.Entry
@@ -125,7 +127,7 @@ func (w *write) decidedFrom() time.Duration {
 func newFeatures(c *checker) *features {
 	return &features{
 		checker: c, writes: map[history.EventID]*write{}, transactions: map[int64]*transaction{}, logs: map[partitionKey][]*write{},
-		starts: map[partitionKey]*logStart{}, serverSide: map[string]bool{},
+		starts: map[partitionKey]*logStart{}, serverSide: map[string]bool{}, latest: map[string]*transaction{},
 	}
 }
 
@@ -136,7 +138,8 @@ func (f *features) take(e history.Entry) {
 	t := f.transactions[e.ID]
 	switch e.Kind {
 	case history.Begun:
-		f.transactions[e.ID] = &transaction{Entry: e}
+		f.transactions[e.ID] = &transaction{Entry: e, before: f.latest[e.Client]}
+		f.latest[e.Client] = f.transactions[e.ID]
 		f.begun = append(f.begun, f.transactions[e.ID])
 	case history.Wrote:
 		w := &write{Entry: e, place: placeOf(e), transaction: t, offset: -1}
@@ -166,6 +169,9 @@ func (f *features) take(e history.Entry) {
 	case history.GroupAt:
 		f.positions = append(f.positions, e)
 	case history.Answered:
+		if t := f.latest[e.Client]; t != nil && e.Asked >= t.At {
+			t.answers = append(t.answers, e)
+		}
 		ended := e.Text == "EndTxn" && e.Code == 0
 		f.met(EndedBeforeKIP890, ended && e.Value < firstVersionOfKIP890)
 		f.met(EndedSinceKIP890, ended && e.Value >= firstVersionOfKIP890)

@@ -16,6 +16,9 @@ type transaction struct {
 	writes          []*write
 	offers          []history.Entry
 	fenced          bool
+	// before is its application's last, and answers are those to the requests that it sent.
+	before  *transaction
+	answers []history.Entry
 	// wasRead says that a reader of committed events got one of its own.
 	wasRead bool
 }
@@ -90,6 +93,8 @@ func (f *features) checkNeedlessAbort(t *transaction) {
 	expired := time.Duration(t.Value) == history.HastyTimeout && t.end.At-t.At >= history.HastyTimeout
 	if failed := t.end.Text != ""; failed && (t.fenced || t.Contested || expired) {
 		f.report.Promises[NoNeedlessAborts].Unbound++
+	} else if f.lostItsAdd(t) {
+		f.brokenBy(abortAfterALostAdd, NoNeedlessAborts, t.end.At, "%v: %s", t, t.end.Text)
 	} else {
 		f.expect(NoNeedlessAborts, !failed, t.end.At, "%v had no rival, and time enough: %s", t, t.end.Text)
 	}

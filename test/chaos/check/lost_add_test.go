@@ -1,0 +1,51 @@
+package check
+
+import (
+	"maps"
+	"strings"
+	"testing"
+
+	"github.com/twmb/franz-go/pkg/kerr"
+
+	"driftlog/test/chaos/history"
+)
+
+func lostAddStory(client string) story {
+	h := featureStory()
+	maps.Copy(h, story{
+		"begin before": {Kind: history.Begun, At: s(140), ID: 7, Conn: 1, Client: client, Value: int64(s(60))},
+		"ask before":   {Kind: history.Committing, At: s(141), ID: 7},
+		"end before":   {Kind: history.Ended, At: s(142), ID: 7, Outcome: history.WasCommitted},
+		"begin hasty":  {Kind: history.Begun, At: s(143), ID: 8, Conn: 1, Client: client, Value: int64(s(60))},
+		"freeze owner": {Kind: history.Fault, Asked: s(143), At: s(143.1), ID: 99, Node: "n3", Effect: history.Frozen},
+		"add":          {Kind: history.Answered, Asked: s(143.2), At: s(144), Client: client, Text: "AddPartitionsToTxn", Code: history.NoAnswer},
+		"abort":        {Kind: history.Answered, Asked: s(144.5), At: s(145), Client: client, Text: "EndTxn", Code: kerr.InvalidTxnState.Code},
+		"end hasty":    {Kind: history.Ended, At: s(146), ID: 8, Outcome: history.WasRefused, Text: "INVALID_TXN_STATE"},
+		"thaw owner":   {Kind: history.Healed, Asked: s(147), At: s(147), ID: 99},
+	})
+	return h
+}
+
+func TestOnlyAnAbortAfterALostAddIsAnExpectedFailure(t *testing.T) {
+	const client = "payer-librdkafka-1"
+	if report := lostAddStory(client).judge(t); report.Err() != nil || !strings.Contains(text(report), "expected failure "+abortAfterALostAdd) {
+		t.Errorf("%v:\n%s", report.Err(), text(report))
+	}
+	for name, doctor := range map[string]func(story){
+		"another library":          func(h story) { maps.Copy(h, lostAddStory("payer-java-1")) },
+		"the add succeeded":        func(h story) { h["add"].Code = 0 },
+		"no add was sent":          func(h story) { h.drop("add") },
+		"no fault":                 func(h story) { h.drop("freeze owner"); h.drop("thaw owner") },
+		"no node refused":          func(h story) { h.drop("abort") },
+		"another error":            func(h story) { h["end hasty"].Text = "PRODUCER_FENCED" },
+		"it follows an abort":      func(h story) { h["end before"].Outcome = history.WasAborted },
+		"it is its client's first": func(h story) { h["begin hasty"].Conn++ },
+		"it was a commit":          func(h story) { h.add(history.Entry{Kind: history.Committing, At: s(144), ID: 8}) },
+	} {
+		h := lostAddStory(client)
+		doctor(h)
+		if count, _ := h.judge(t).unexpected(NoNeedlessAborts); count != 1 {
+			t.Errorf("%s, and it is excused", name)
+		}
+	}
+}
