@@ -147,3 +147,7 @@ T transactions, H a hang, S security, M memory, P a promise of time, and C a tes
 | [flags-and-variables](flags-and-variables.md) | Commands acted on something other than what was named |
 | [last-events](last-events.md) | A position of -N counted markers and gaps as events |
 | [long-settings](long-settings.md) | Long settings held up the catalog, and took a new node past its memory |
+| [reversed-commit](reversed-commit.md) | An abort of a committed transaction succeeded |
+| [late-after-commit](late-after-commit.md) | A request that was given up before a commit joined the next transaction |
+| [refused-and-stored](refused-and-stored.md) | A transaction's batch was refused for certain, and stored |
+| [kafkajs-offsets-after-abort](kafkajs-offsets-after-abort.md) | KafkaJS's `sendOffsets` threw after an abort |

@@ -391,7 +391,7 @@ func TestAfterAnAbortOffsetsOnAnOldConnectionAreRefusedOnceOrLoseIt(t *testing.T
 	if answer := pend(closed, 2); answer != nil {
 		t.Errorf("it was answered with %+v", answer)
 	}
-	wantCode(t, "the first try", pend(kept, 1).Topics[0].Partitions[0].ErrorCode, kerr.NotCoordinator)
+	wantCode(t, "the first try", pend(kept, 1).Topics[0].Partitions[0].ErrorCode, kerr.UnknownTopicOrPartition)
 	eventually(ctx, t, func() error { return kerr.ErrorForCode(pend(kept, 1).Topics[0].Partitions[0].ErrorCode) })
 	w.end(kgo.TryCommit)
 	wantStablePosition(ctx, t, owner, 101)

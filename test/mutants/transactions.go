@@ -29,8 +29,8 @@ var transactionMutants = []mutant{
 	},
 	{
 		name: "transactions, rule 2: answer EndTxn from memory", file: "coordinator/transaction/machine.go",
-		text: "return stored && t.marked()",
-		with: "return (stored || t.last == committed) && t.marked()",
+		text: "return stored && holds()",
+		with: "return (stored || t.last == committed) && holds()",
 	},
 	{
 		name: "transactions, rule 2: answer any request before its records are committed", file: "coordinator/transaction/machine.go",
@@ -84,8 +84,8 @@ var transactionMutants = []mutant{
 	},
 	{
 		name: "transactions, rule 7: answer before the markers are committed", file: "coordinator/transaction/machine.go",
-		text: "return stored && t.marked()",
-		with: "return stored",
+		text: "t.current}, t.marked)",
+		with: "t.current}, func() bool { return true })",
 	},
 	{
 		name: "transactions, rule 7: under KIP-890, answer EndTxn on its record alone", file: "coordinator/transaction/requests.go",
@@ -123,14 +123,14 @@ var transactionMutants = []mutant{
 		with: "e.Bool(false)",
 	},
 	{
-		name: "transactions, rule 9: count an earlier abort's sweep", file: "coordinator/transaction/parts.go",
+		name: "transactions, rule 9: count an earlier abort's sweep", file: "coordinator/transaction/places.go",
 		text: " || message.Nonce != t.nonce",
 		with: "",
 	},
 	{
 		name: "transactions, rule 9: enlist a part from a place that is not swept", file: "coordinator/transaction/parts.go",
-		text: "t.tainted && !swept {",
-		with: "t.tainted && !swept && false {",
+		text: "if !t.expects(message.Part.Place) {",
+		with: "if false {",
 	},
 	{
 		name: "transactions, rule 9: let a group's sweep spare the connections", file: "coordinator/group/parts.go",
@@ -138,8 +138,8 @@ var transactionMutants = []mutant{
 		with: "",
 	},
 	{
-		name: "transactions, rule 9: count a sweep from before a refusal", file: "coordinator/transaction/parts.go",
-		text: "t.nonce = m.random.Uint64() //",
+		name: "transactions, rule 9: count a sweep from before a refusal", file: "coordinator/transaction/places.go",
+		text: "t.nonce = t.machine.random.Uint64() //",
 		with: "//",
 	},
 	{
@@ -173,9 +173,9 @@ var earlyProducerMutants = []mutant{
 		with: "false",
 	},
 	{
-		name: "transactions, rule 7: add to the next transaction before the markers are committed", file: "coordinator/transaction/requests.go",
-		text: "if !t.marked() {",
-		with: "if false {",
+		name: "transactions, rule 7: add to the next transaction before the markers are committed", file: "coordinator/transaction/places.go",
+		text: "case !t.marked():",
+		with: "case false:",
 	},
 	{
 		name: "transactions, rule 7: enlist the next transaction's part before the markers are committed", file: "coordinator/transaction/parts.go",

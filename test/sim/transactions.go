@@ -59,6 +59,8 @@ type mix struct {
 	restless bool
 	// ages has ids run out of epochs.
 	ages bool
+	// credulous has every part expected, as a zombie might, so that only its enlistment keeps a late one out.
+	credulous bool
 }
 
 // RunTransactions simulates a cluster with transactional producers and read_committed readers beside its other clients.
@@ -74,7 +76,7 @@ func RunTransactions(seed uint64, trace io.Writer) (TransactionCoverage, error) 
 	s.producers, s.consumers, s.appendGap = w.IntN(2), oneOf(w, 1, 3), max(s.appendGap, 200*ms)
 	m := mix{
 		jobs: 1 + w.IntN(4), aborts: oneOf(w, 0.1, 0.3, 0.6), gap: oneOf(w, 0, 0, 300*ms, 1500*ms), patience: oneOf(w, 700*ms, 1500*ms, 4*time.Second),
-		stragglers: oneOf(w, 0, 0.02, 0.1), strays: oneOf(w, 0, 0.05, 0.3), zombies: w.chance(0.4),
+		stragglers: oneOf(w, 0, 0.02, 0.1), strays: oneOf(w, 0, 0.05, 0.3), zombies: w.chance(0.4), credulous: seed%2 == 0,
 	}
 	if m.narrow = seed%16 == 1; m.narrow {
 		m.jobs, m.aborts, m.gap, m.stragglers, m.strays, m.patience = 4, 0.7, 0, 0, 0, 700*ms
@@ -216,6 +218,10 @@ func (n *node) tell(m part.Message) {
 		n.hangUpOn(m.Producer.ID)
 		return
 	}
+	if m.Kind == part.Inquire && n.transactions.mix.credulous {
+		n.after(0, func() { n.hear(m.Answer(part.Expected, m.Term)) })
+		return
+	}
 	owner, has := forward.ViewRoutes{View: n.view()}.Destination(m.Part.Partition).Owner, holding(m.Part.Partition)
 	if id, isForShard := m.Shard(); isForShard {
 		owner, has = n.view().ShardOwner(id), hosting(id)
@@ -271,7 +277,7 @@ func (n *node) hangUpOn(producerID int64) {
 	}
 }
 
-var kindNames = []string{"", "Enlist", "Enlisted", "Commit", "Abort", "", "Closed", "Check", "Open", "Sweep", "Swept"}
+var kindNames = []string{"", "Enlist", "Enlisted", "Commit", "Abort", "", "Closed", "Check", "Open", "Sweep", "Swept", "HangUp", "Inquire", "Expected", "Unexpected"}
 
 func (n *node) hear(m part.Message) {
 	n.tracef("%v hears %s of %+v, for %+v, in term %d; fenced: %v", n, kindNames[m.Kind], m.Part, m.Producer, m.Term, m.Fenced)

@@ -325,7 +325,7 @@ func (k *worker) transact() bool {
 		tasks++
 		k.spawn(func() {
 			switch restless := k.faulty && k.tainted && k.transactions.mix.restless; {
-			case restless && k.chance(0.15): // as if a zombie had answered a retry of the Add
+			case restless && k.chance(0.15): // as if a zombie of an earlier build had answered a retry of the Add
 				x.added, x.addedAtZombie, x.unswept = true, true, true
 				k.spawn(func() { k.add(x, place) })
 				k.wait(k.between(0, 3*k.scenario.latency.most))
@@ -411,15 +411,13 @@ func (k *worker) add(x *txn, place part.Place) bool {
 	if k.ownEpochs {
 		return true
 	}
-	request, tainted := transaction.AddRequest{ID: k.id.name, From: x.epoch, Places: []part.Place{place}}, k.tainted
-	_, err := askShard(&k.dialer, k.idShard(), forID, x.goesOn, func(n *node, _ *deputy.Origin) func() (struct{}, error) {
-		t, pending := n.holder(hosting(k.idShard())), n.coordinator.Add(request)
-		stale := t != nil && t.superseded() && pending.Ready()
+	request := transaction.AddRequest{ID: k.id.name, From: x.epoch, Places: []part.Place{place}}
+	_, err := askShard(&k.dialer, k.idShard(), forID, x.goesOn, func(n *node, origin *deputy.Origin) func() (struct{}, error) {
+		t, pending := n.holder(hosting(k.idShard())), n.coordinator.For(origin).Add(request)
+		n.note(addAtZombie, t != nil && t.superseded())
 		return func() (struct{}, error) {
 			_, err := answerOf(n, pending)
 			n.tracef("%v adds %v to %v: %v", n, place, x, err)
-			x.addedAtZombie = x.addedAtZombie || k.note(addAtZombie, stale && err == nil)
-			x.unswept = x.unswept || x.addedAtZombie && tainted
 			return struct{}{}, err
 		}
 	})

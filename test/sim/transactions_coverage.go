@@ -77,7 +77,7 @@ var TransactionPathNames = [transactionPaths]string{
 	lateOffsetsRefused:    "an abandoned TxnOffsetCommit is refused after later ones",
 	endRepeated:           "EndTxn succeeds a second time",
 	endAtZombie:           "a zombie is sent EndTxn",
-	addAtZombie:           "a zombie answers an Add request",
+	addAtZombie:           "a zombie is sent an Add request",
 	placeSwept:            "a place is swept",
 	partInherited:         "a later owner enlists a partition's part",
 	groupPartInherited:    "a later owner enlists a group's part",

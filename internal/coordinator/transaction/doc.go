@@ -11,16 +11,17 @@
 //     are not answered, and nothing is added to the id's next transaction.
 //
 // Under KIP-890 each transaction has an epoch of its own, and that is enough. Before it, consecutive
-// transactions look alike, and two more rules keep a late request of one out of the next:
+// transactions look alike, and three more rules keep a late request of one out of the next:
 //
 //   - EndTxn must come on the connection that carried the last one, or on one that was made since.
-//   - After an abort, nothing is enlisted from a place until that has been swept.
+//   - A part is enlisted only from a place that its transaction has added, and an outcome stands until one has been added.
+//   - After an abort, or a commit that lacks a part, no place is added until it has been swept.
 //
 // Everything but waiting requests is in the records, so a takeover or a move aborts nothing. Errors are Kafka's own.
 //
 // # Where to start
 //
-//	requests.go     what producers ask
+//	requests.go     what producers ask; places.go is what they add, and its sweeps
 //	parts.go        what parts' owners say, and are told
 //	machine.go      one shard's ids, their deadlines and their expiry; records.go is what it stores
 //	admin.go        what operators ask

@@ -99,19 +99,22 @@ type id struct {
 	timeout time.Duration
 	// usedAt is the store's time of its last use, in Unix minutes. It is zero if that time was not known.
 	usedAt int64
-	// tainted says that a transaction of this epoch has aborted, so only the places in swept may have parts.
+	// tainted says that a write of an earlier transaction of this epoch may be on its way, so only the places in swept may be added.
 	tainted bool
+	// addsUnknown says that an earlier build may have answered AddRequests of this transaction, and those record nothing.
+	addsUnknown bool
 
 	parts map[part.Name]*enlistment
-	// swept is true for a place once its record is committed.
+	// added has the transaction's places. One that a waiter waits for becomes true once its record is committed.
+	added map[part.Place]bool
 	swept map[part.Place]bool
 
 	// The rest is this owner's.
 	gate part.Gate
 	// nonce is in the sweeps that count.
 	nonce uint64
-	// quiet says that this owner has had no AddRequest since it recorded the last outcome.
-	quiet   bool
+	// movedOn says that an AddRequest has come since the last outcome, even if it added nothing.
+	movedOn bool
 	waiters []*waiter
 	wake    time.Duration // nothing is due before this
 }
@@ -277,22 +280,23 @@ func (t *id) allParts(are func(*enlistment) bool) bool {
 	return true
 }
 
-func (t *id) wait(w *waiter) {
-	w.until = t.machine.now + maxWait
+// waitOnceStored answers when all that has been recorded so far is committed, and a condition holds.
+func (t *id) waitOnceStored(w *waiter, holds func() bool) {
+	var stored bool
+	w.until, w.ready = t.machine.now+maxWait, func() bool { return stored && holds() }
 	t.waiters = append(t.waiters, w)
 	t.sweep(w)
 	t.wakeAt(w.sweepAt)
-}
-
-// answerOnceMarked gives a producer the current epoch, and with it leave to begin a transaction. That waits until all that has been
-// recorded so far is committed, and so is every marker. A takeover can forget a marker until then, and readers would miss its transaction.
-func (t *id) answerOnceMarked(ticket shard.Ticket) {
-	var stored bool
-	t.wait(&waiter{ticket: ticket, answer: t.current, ready: func() bool { return stored && t.marked() }})
 	t.machine.state.Afterwards(func() {
 		stored = true
 		t.settle()
 	})
+}
+
+// answerOnceMarked gives a producer the current epoch, and with it leave to begin a transaction. That waits until
+// every marker is committed. A takeover can forget a marker until then, and readers would miss its transaction.
+func (t *id) answerOnceMarked(ticket shard.Ticket) {
+	t.waitOnceStored(&waiter{ticket: ticket, answer: t.current}, t.marked)
 }
 
 // settle answers the waiters that are ready.
@@ -347,6 +351,7 @@ func (m *machine) expireIdle() {
 		if t.usedAt == 0 {
 			t.save()
 		} else if due(t) {
+			t.forgetPlaces()
 			t.forgetSweeps()
 			t.put(nil)
 			delete(m.ids, t.name)

@@ -52,9 +52,9 @@ func TestBeforeKIP890AnOutcomeIsReversedOnlyByWhatCouldBeAnEmptyTransaction(t *t
 	answer(r, added)
 	answer(r, r.end(p, commit))
 
-	r.takeOver() // whose predecessor may have had an AddRequest
+	r.takeOver()
 	r.connect()
-	answer(r, r.end(p, abort))
+	wantRefusal(r, r.end(p, abort), kerr.InvalidTxnState)
 }
 
 func TestAProducerThatAsksForANewEpochMayRepeatThat(t *testing.T) {

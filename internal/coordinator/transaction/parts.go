@@ -1,9 +1,7 @@
 package transaction
 
 import (
-	"maps"
 	"math"
-	"slices"
 	"time"
 
 	"driftlog/internal/log/part"
@@ -49,6 +47,8 @@ func (m *machine) hear(message part.Message) {
 		t.enlistAgain(e, message)
 	case kind == part.Enlist:
 		m.enlist(t, message)
+	case kind == part.Inquire:
+		m.answerInquiry(t, message)
 	case kind == part.Swept && t != nil:
 		t.noteSwept(message)
 	case e == nil:
@@ -57,6 +57,18 @@ func (m *machine) hear(message part.Message) {
 	case kind == part.Open && e.outcome == undecided && e.checked:
 		t.fence()
 		t.save()
+	}
+}
+
+// answerInquiry changes nothing. It says yes from memory, since the part has still to be enlisted. The id may be nil.
+func (m *machine) answerInquiry(t *id, message part.Message) {
+	answer := message.Answer(part.Expected, message.Term)
+	switch answer.Fenced = t.admit(Epoch{message.Producer.ID, message.Producer.Epoch}) != nil; {
+	case !answer.Fenced && t.expects(message.Part.Place):
+		m.config.Send(answer)
+	case !m.state.Congested():
+		answer.Kind = part.Unexpected
+		m.state.Afterwards(func() { m.config.Send(answer) })
 	}
 }
 
@@ -70,8 +82,8 @@ func (m *machine) enlist(t *id, message part.Message) {
 		m.refuse(message, t != nil)
 		return
 	}
-	if _, swept := t.swept[message.Part.Place]; t.tainted && !swept {
-		t.nonce = m.random.Uint64() // a sweep that is under way may have passed before this part opened
+	if !t.expects(message.Part.Place) {
+		t.distrust(message.Part.Place)
 		m.refuse(message, false)
 		return
 	}
@@ -79,11 +91,7 @@ func (m *machine) enlist(t *id, message part.Message) {
 		return // its producer has not waited for the last transaction to end, and its owner will ask again
 	}
 	e := &enlistment{name: message.Part, epoch: from, serial: t.serial, term: message.Term, due: m.now + t.timeout}
-	if e.since = max(m.date().UnixMilli(), 0); !m.hasRoom(t.name, m.state.Growth(t.partKey(e.name), encodePart(e))) {
-		// Room may come back, and a refusal has to be final.
-		t.end(fenced)
-		t.raiseEpoch()
-		t.save()
+	if e.since = max(m.date().UnixMilli(), 0); !t.findRoom(e) {
 		m.refuse(message, true)
 		return
 	}
@@ -96,6 +104,18 @@ func (m *machine) enlist(t *id, message part.Message) {
 	t.parts[e.name] = e
 	t.wakeAt(e.due)
 	t.record(e, message)
+}
+
+// findRoom aborts the transaction if there is none for a record. Room may come back, and a refusal has to be final.
+func (t *id) findRoom(e *enlistment) bool {
+	m := t.machine
+	if m.hasRoom(t.name, m.state.Growth(t.partKey(e.name), encodePart(e))) {
+		return true
+	}
+	t.end(fenced)
+	t.raiseEpoch()
+	t.save()
+	return false
 }
 
 func (t *id) enlistAgain(e *enlistment, message part.Message) {
@@ -160,39 +180,4 @@ func (t *id) forget(e *enlistment) {
 	}
 	t.machine.state.Put(t.partKey(e.name), nil)
 	t.settle()
-}
-
-func (t *id) sweep(w *waiter) {
-	w.sweepAt = t.machine.now + part.Retry
-	for _, p := range w.places {
-		if _, swept := t.swept[p]; !swept {
-			t.machine.config.Send(part.Message{Kind: part.Sweep, Producer: t.producer(t.current), Part: part.Name{Place: p}, Nonce: t.nonce})
-		}
-	}
-}
-
-func (t *id) noteSwept(message part.Message) {
-	m, p, key := t.machine, message.Part.Place, t.sweptKey(message.Part.Place)
-	if _, known := t.swept[p]; known || !t.tainted || message.Nonce != t.nonce || !m.hasRoom(t.name, m.state.Growth(key, sweptValue)) {
-		return
-	}
-	if t.swept == nil {
-		t.swept = map[part.Place]bool{}
-	}
-	swept := t.swept // which the next abort replaces
-	swept[p] = false
-	m.state.Put(key, sweptValue)
-	m.state.Afterwards(func() {
-		swept[p] = true
-		t.settle()
-	})
-}
-
-// forgetSweeps also disowns those that are under way.
-func (t *id) forgetSweeps() {
-	for _, p := range slices.SortedFunc(maps.Keys(t.swept), part.Place.Compare) {
-		t.machine.state.Put(t.sweptKey(p), nil)
-	}
-	t.swept, t.nonce = nil, t.machine.random.Uint64()
-	t.dismiss(func(w *waiter) bool { return w.places != nil })
 }

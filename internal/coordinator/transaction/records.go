@@ -15,6 +15,7 @@ import (
 //	key             value, after recordVersion
 //	16 id           epochs, last outcome, serial, timeout, last use, whether it is tainted
 //	17 id, part     epoch, serial, term, when it was enlisted and how long it has run, its outcome if that is an abort
+//	17 id, place    the same, under a placeholder's name: the place has been added
 //	18 id, place    nothing: the place has been swept
 const (
 	idRecord    = 16
@@ -31,6 +32,12 @@ const recordVersion = 1
 // How long a part has run is kept above the bits of its date, since earlier builds refuse a record with more fields.
 // They take the two for a date to come, and so start the timeout again, as they did while the time was unknown.
 const dateBits, ranGrain = 43, 10 * time.Millisecond
+
+// recordsAdds is a bit above an id's last use, for the same reason. Earlier builds take that for a date to come, and clear it when they next save the id.
+const recordsAdds = 1 << 40
+
+// placeholder names the record of an added place. Earlier builds take it for a part that never landed, and drop it with its transaction.
+func placeholder(p part.Place) part.Name { return part.Name{Place: p, First: 1<<62 - 1} }
 
 // idOverheadBytes and partOverheadBytes are charged in place of a value's length, and cover the machine's memory too.
 // So only a new id or part needs room, and a transaction can always end.
@@ -89,7 +96,11 @@ func (t *id) save() {
 	e.Uint(uint64(t.last))
 	e.Uint(uint64(t.serial))
 	e.Uint(uint64(t.timeout.Milliseconds()))
-	e.Uint(uint64(t.usedAt))
+	if t.addsUnknown {
+		e.Uint(uint64(t.usedAt))
+	} else {
+		e.Uint(uint64(t.usedAt) | recordsAdds)
+	}
 	e.Bool(t.tainted)
 	t.put(e.Buf)
 }
@@ -104,6 +115,7 @@ func (t *id) load(d *format.Decoder) {
 	t.current, t.previous, t.lastEpoch = decodeEpoch(d), decodeEpoch(d), decodeEpoch(d)
 	t.last, t.serial = outcome(d.UintUpTo(uint64(fenced))), d.Uint62()
 	t.timeout, t.usedAt, t.tainted = time.Duration(d.Uint31())*time.Millisecond, d.Uint62(), d.Bool()
+	t.usedAt, t.addsUnknown = t.usedAt&^recordsAdds, t.usedAt&recordsAdds == 0
 }
 
 func (t *id) savePart(e *enlistment) { t.machine.state.Put(t.partKey(e.name), encodePart(e)) }
@@ -129,6 +141,9 @@ func (t *id) loadPart(name part.Name, d *format.Decoder) {
 	case e.outcome != undecided:
 	case e.serial < t.serial:
 		e.outcome = committed
+	case name == placeholder(name.Place):
+		t.markAdded(name.Place)
+		return
 	case e.since == 0 || m.storeTime.IsZero():
 		e.due, e.undated, m.undated = max(t.timeout-e.ran, 0), true, true
 	default:
@@ -175,10 +190,7 @@ func (m *machine) loadRecord(rawKey string, rawValue []byte, gate part.Gate) err
 	case kind == partRecord:
 		t.loadPart(part.DecodeName(key), value)
 	case kind == sweptRecord:
-		if t.swept == nil {
-			t.swept = map[part.Place]bool{}
-		}
-		t.swept[part.DecodePlace(key)] = true
+		t.markSwept(part.DecodePlace(key))
 	default:
 		return format.ErrTooNew
 	}

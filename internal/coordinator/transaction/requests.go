@@ -66,41 +66,6 @@ func (m *machine) overworked(t *id) bool {
 	return m.state.Swamped() || m.state.Congested() || t != nil && len(t.waiters) >= maxWaiters
 }
 
-// An AddRequest comes before a transaction's first write to some places, unless it has an epoch of its own.
-// Its answer is a struct{}. It records nothing, and is answered from memory, unless a place has to be swept.
-type AddRequest struct {
-	ID     string
-	From   Epoch
-	Places []part.Place
-}
-
-func (r AddRequest) apply(m *machine, ticket shard.Ticket, _ part.Connection) error {
-	t := m.ids[r.ID]
-	if err := t.admit(r.From); err != nil {
-		return err
-	}
-	if !t.marked() {
-		return kerr.ConcurrentTransactions
-	}
-	t.quiet = false
-	rest := r.Places // so that each answer to a sweep does not go through them all
-	ready := func() bool {
-		for len(rest) > 0 && (t.swept[rest[0]] || m.gone(rest[0])) {
-			rest = rest[1:]
-		}
-		return !t.tainted || len(rest) == 0
-	}
-	switch {
-	case ready():
-		m.state.ReplySoftly(shard.Reply{Ticket: ticket, Answer: struct{}{}})
-	case m.overworked(t):
-		return kerr.CoordinatorLoadInProgress
-	default:
-		t.wait(&waiter{ticket: ticket, answer: struct{}{}, ready: ready, places: r.Places})
-	}
-	return nil
-}
-
 // admit refuses all but the current epoch. The id may be nil.
 func (t *id) admit(from Epoch) error {
 	switch {
@@ -156,10 +121,11 @@ func (r EndRequest) apply(m *machine, ticket shard.Ticket, on part.Connection) e
 	case t.reverses(wish):
 		return kerr.InvalidTxnState
 	}
-	if t.end(wish); wish == aborted {
+	if wish == aborted || t.awaitsWrite() {
 		t.forgetSweeps()
 		t.tainted = true
 	}
+	t.end(wish)
 	t.save()
 	t.answerOnceMarked(ticket)
 	return nil
@@ -183,9 +149,10 @@ func (r EndRequest) repeat(t *id, ticket shard.Ticket, wish outcome) error {
 }
 
 // reverses reports whether a wish contradicts the last outcome, and cannot be for a new transaction that has written nothing.
-// Such a transaction has had an AddRequest, which after an abort leaves a record.
+// Such a transaction has had an AddRequest. In doubt the wish is refused: its producer may never have heard that outcome.
 func (t *id) reverses(wish outcome) bool {
-	return t.lastEpoch == t.current && t.last != wish && !t.open() && (t.quiet || t.last == aborted && len(t.swept) == 0)
+	begun := t.open() || len(t.added) > 0 || t.movedOn && wish == aborted
+	return t.lastEpoch == t.current && t.last != wish && !begun
 }
 
 func (t *id) open() bool {
@@ -199,7 +166,8 @@ func (t *id) marked() bool {
 
 // end decides the transaction. The caller saves the id, and that record is the commit.
 func (t *id) end(o outcome) {
-	t.last, t.lastEpoch, t.quiet = o, t.current, true
+	t.last, t.lastEpoch = o, t.current
+	t.forgetPlaces()
 	ended := slices.DeleteFunc(t.sortedParts(), func(e *enlistment) bool { return e.outcome != undecided })
 	if len(ended) == 0 {
 		return
@@ -230,6 +198,7 @@ func (t *id) raiseEpoch() {
 	if t.previous = t.current; t.current.Number < spentEpoch {
 		t.current.Number++
 	}
+	t.forgetPlaces()
 	t.forgetSweeps()
 	t.tainted, t.gate = false, part.Gate{}
 }

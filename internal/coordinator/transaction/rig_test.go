@@ -148,7 +148,7 @@ func (r *rig) add(from Epoch, parts ...part.Name) shard.Pending[struct{}] {
 	for _, name := range parts {
 		add.Places = append(add.Places, name.Place)
 	}
-	return r.Add(add)
+	return r.For(&deputy.Origin{Caller: auth.Unrestricted, Connection: r.on}).Add(add)
 }
 
 const commit, abort = true, false

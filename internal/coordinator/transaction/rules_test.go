@@ -323,6 +323,7 @@ func TestAZombieAnswersNoEnd(t *testing.T) {
 	p := r.start()
 	answer(r, r.end(p, commit))
 	zombie, successor := r.takeOver(), r.owner
+	answer(r, r.add(p, a))
 	r.enlist(p, a)
 	r.owner = zombie
 	ended := r.end(p, commit) // a repeat, to its mind, which needs no record
@@ -346,6 +347,7 @@ func TestAnEndOnAConnectionThatWasLeftBehindIsRefused(t *testing.T) {
 	p, abandoned := r.start(), r.on
 	live := r.connect()
 	answer(r, r.end(p, commit))
+	answer(r, r.add(p, a))
 	r.enlist(p, a)
 
 	r.on = abandoned
@@ -366,11 +368,13 @@ func TestAnEndOnAConnectionThatWasLeftBehindIsRefused(t *testing.T) {
 	answer(r, r.end(p, commit))
 }
 
-func TestAnAddIsAnsweredFromMemory(t *testing.T) {
+func TestAnAddIsAnsweredAfterOneWrite(t *testing.T) {
 	r := newRig(t)
-	p := r.start()
-	wantReady(r, r.add(p, a, b), true)
-	wantEqual(r, len(r.chain.pending), 0)
+	added := r.add(r.committed(), a, b)
+	wantReady(r, added, false)
+	wantEqual(r, len(r.chain.pending), 1)
+	answer(r, added)
+	r.wantSilence()
 }
 
 func TestAfterAnAbortAPlaceIsSweptBeforeItHasAPart(t *testing.T) {
@@ -395,7 +399,7 @@ func TestAfterAnAbortAPlaceIsSweptBeforeItHasAPart(t *testing.T) {
 	// That is once for each abort, whoever owns the shard.
 	r.takeOver()
 	r.connect()
-	wantReady(r, r.add(p, a, b), true)
+	answer(r, r.add(p, a, b))
 	r.enlist(p, partAt(1, 9))
 	ended := r.end(p, abort)
 	r.finish(part.Abort, p, partAt(1, 9))

@@ -156,3 +156,17 @@ func TestAbortsAreListedAsAReaderMeetsThem(t *testing.T) {
 		t.Errorf("got %v, want %v", got, want)
 	}
 }
+
+func TestABatchThatIsStoredInARefusedPartIsLeftInDoubt(t *testing.T) {
+	inVirtualTime(t, Config{}, func(t *testing.T, s *testServer) {
+		s.fake.change(func() { s.fake.holding, s.fake.faults[events(0)] = true, lane.ErrPartClosed })
+		c, req := s.dial(), transactionalProduce(9, "ledger")
+		c.send(req)
+		synctest.Wait()
+		s.fake.commit(func(a *lane.Append) bool {
+			a.InDoubt = true
+			return true
+		})
+		expectCode(t, "the batch", c.produced(req)[0].ErrorCode, kerr.RequestTimedOut)
+	})
+}

@@ -1,5 +1,5 @@
 // AddPartitionsToTxn, v0 to v3, and AddOffsetsToTxn, v0 to v4. Later versions of the first are for brokers.
-// Neither adds anything: a part's owner enlists it. They tell a producer that it is fenced, and after an abort they sweep.
+// A node repeats either if its shard moves meanwhile. KafkaJS would not, nor would librdkafka once it has begun to abort.
 
 package api
 
@@ -20,11 +20,15 @@ import (
 	"driftlog/internal/log/part"
 )
 
+// addPatience is enough for a move. A node that can reach no owner must not keep its client from looking for one.
+const addPatience = time.Second
+
 func (s *Server) addPartitionsToTxn(c *call, req *kmsg.AddPartitionsToTxnRequest) {
 	ctx, cancel := c.conn.storeContext()
 	defer cancel()
 	finder := s.newTopicFinder(ctx, auth.Write)
-	allowed := c.caller().Allows(auth.Write, auth.TransactionalID(req.TransactionalID))
+	caller := c.caller()
+	allowed := caller.Allows(auth.Write, auth.TransactionalID(req.TransactionalID))
 
 	add := transaction.AddRequest{ID: req.TransactionalID, From: transaction.Epoch{ProducerID: req.ProducerID, Number: req.ProducerEpoch}}
 	resp, refused := kmsg.NewPtrAddPartitionsToTxnResponse(), !allowed
@@ -40,15 +44,22 @@ func (s *Server) addPartitionsToTxn(c *call, req *kmsg.AddPartitionsToTxnRequest
 		resp.Topics = append(resp.Topics, kmsg.AddPartitionsToTxnResponseTopic{Topic: topic.Topic, Partitions: outcomes})
 	}
 
-	pending, knowsFenced := shard.Refused[struct{}](kerr.OperationNotAttempted), req.Version >= fencedVersion
-	if !refused {
-		const placeBytes = 32
-		c.RaiseCharge(c.Charged() + footprintOf(resp).bytes() + placeBytes*len(add.Places))
-		slices.SortFunc(add.Places, part.Place.Compare)
-		add.Places = slices.Compact(add.Places)
-		pending = c.transactions().Add(add)
+	if refused {
+		add.Places = nil // the shard still learns that a transaction has begun, which its producer will abort
 	}
-	replyWhenStored(s, c, pending, func(_ struct{}, err error) kmsg.Response {
+	const placeBytes = 32
+	c.RaiseCharge(c.Charged() + footprintOf(resp).bytes() + placeBytes*len(add.Places))
+	slices.SortFunc(add.Places, part.Place.Compare)
+	add.Places = slices.Compact(add.Places)
+	c.showConnection()
+	attempt := func() shard.Pending[struct{}] {
+		return ifAllowedID(caller, auth.Write, add.ID, c.transactions().Add, add)
+	}
+	knowsFenced := req.Version >= fencedVersion
+	replyAfterRepeats(c, attempt, func(_ struct{}, err error) kmsg.Response {
+		if refused {
+			err = kerr.OperationNotAttempted
+		}
 		code := c.conn.transactionCode(err, knowsFenced)
 		for _, topic := range resp.Topics {
 			for i := range topic.Partitions {
@@ -56,26 +67,29 @@ func (s *Server) addPartitionsToTxn(c *call, req *kmsg.AddPartitionsToTxnRequest
 			}
 		}
 		return resp
-	})
+	}, addPatience, kerr.NotCoordinator)
 }
 
 func (s *Server) addOffsetsToTxn(c *call, req *kmsg.AddOffsetsToTxnRequest) {
 	add := transaction.AddRequest{
 		ID: req.TransactionalID, From: transaction.Epoch{ProducerID: req.ProducerID, Number: req.ProducerEpoch}, Places: []part.Place{{Group: req.Group}},
 	}
+	caller := c.caller()
 	ask := func(add transaction.AddRequest) shard.Pending[struct{}] {
 		if !group.ValidName(req.Group) {
 			return shard.Refused[struct{}](kerr.InvalidGroupID)
 		}
-		return ifAllowed(c.caller(), auth.Read, req.Group, c.transactions().Add, add)
+		return ifAllowed(caller, auth.Read, req.Group, c.transactions().Add, add)
 	}
 	c.RaiseCharge(c.Charged() + footprintOf(req).bytes())
-	replyWhenStored(s, c, ifAllowedID(c.caller(), auth.Write, add.ID, ask, add), func(_ struct{}, err error) kmsg.Response {
+	c.showConnection()
+	attempt := func() shard.Pending[struct{}] { return ifAllowedID(caller, auth.Write, add.ID, ask, add) }
+	replyAfterRepeats(c, attempt, func(_ struct{}, err error) kmsg.Response {
 		if err == nil {
 			c.conn.awaitOffsets(add.ID)
 		}
 		return &kmsg.AddOffsetsToTxnResponse{ErrorCode: c.conn.transactionCode(err, req.Version >= fencedVersion)}
-	})
+	}, addPatience, kerr.NotCoordinator)
 }
 
 // The timers below wake a producer which is stuck after AddOffsetsToTxn: see [compat.Conn.NeedsWaking].

@@ -3,10 +3,6 @@
 package api
 
 import (
-	"context"
-	"errors"
-	"time"
-
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
 
@@ -53,28 +49,8 @@ func (s *Server) endTxn(c *call, req *kmsg.EndTxnRequest) {
 		}
 	}
 	if end.SentOnce {
-		replyAfterRepeats(c, attempt, respond)
+		replyAfterRepeats(c, attempt, respond, maxRepeats*timing.Request, kerr.NotCoordinator, kerr.ConcurrentTransactions)
 	} else {
 		replyWhenStored(s, c, attempt(), respond)
 	}
-}
-
-// maxRepeats is enough for a lane that has been lost to close its shards. From then on the deputy holds a request for the next owner.
-const maxRepeats = 4
-
-// replyAfterRepeats is replyWhenStored for a request that its client sends only once. If the shard's owner changes under it,
-// or its markers are late, the node asks again, as any other client would. The request must be a barrier, so that nothing overtakes it meanwhile.
-func replyAfterRepeats[Answer any](c *call, attempt func() shard.Pending[Answer], respond func(Answer, error) kmsg.Response) {
-	first := attempt()
-	c.RaiseCharge(c.Charged() + goroutineBytes)
-	go func() {
-		ctx, cancel := context.WithTimeout(c.conn.ctx, (1+maxRepeats)*timing.Request)
-		defer cancel()
-		answer, err := first.Wait(ctx)
-		for i := 0; i < maxRepeats && (errors.Is(err, kerr.NotCoordinator) || errors.Is(err, kerr.ConcurrentTransactions)) && !c.permit.Refused() && ctx.Err() == nil; i++ {
-			time.Sleep(timing.Tick)
-			answer, err = attempt().Wait(ctx)
-		}
-		c.reply(respond(answer, err))
-	}()
 }

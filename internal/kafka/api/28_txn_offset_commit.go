@@ -57,12 +57,12 @@ func (s *Server) txnOffsetCommit(c *call, req *kmsg.TxnOffsetCommitRequest) {
 		c.showConnection()
 		pending = c.groups().Pend(pend)
 	}
-	staysOpen := c.request().NeedsItsConnection()
+	staysOpen, isKafkaJS := c.request().NeedsItsConnection(), c.request().SentOnce()
 	replyWhenStored(s, c, pending, func(errs []error, err error) kmsg.Response {
-		if staysOpen {
-			err = c.conn.renew(err)
+		shared := compat.CodeRepeatOffsets
+		if !staysOpen || !c.conn.renew(err) {
+			shared = compat.OffsetsCode(c.conn.transactionCode(err, false), isKafkaJS)
 		}
-		shared := c.conn.transactionCode(err, false)
 		for i, code := range codes {
 			if *code = shared; err == nil {
 				*code = compat.GroupCode(errs[i])

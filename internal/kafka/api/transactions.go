@@ -1,13 +1,16 @@
 package api
 
 import (
+	"context"
 	"errors"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kerr"
+	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"driftlog/internal/auth"
 	"driftlog/internal/coordinator/deputy"
@@ -15,6 +18,7 @@ import (
 	"driftlog/internal/coordinator/transaction"
 	"driftlog/internal/kafka/compat"
 	"driftlog/internal/log/part"
+	"driftlog/internal/timing"
 )
 
 var codeTransactionDenied = kerr.TransactionalIDAuthorizationFailed.Code
@@ -47,12 +51,12 @@ func (c *conn) dateByGreeting() {
 
 // renew takes the place of closing a connection. What comes on it after this refusal is the client's answer to that,
 // since a client that had given up on the request would have left the connection.
-func (c *conn) renew(err error) error {
+func (c *conn) renew(err error) (renewed bool) {
 	if !errors.Is(err, deputy.ErrOldConnection) {
-		return err
+		return false
 	}
 	c.renewed.Store(&part.Connection{ID: rand.Uint64() | 1, Since: time.Now()})
-	return kerr.NotCoordinator
+	return true
 }
 
 // ifAllowedID asks the coordinator about a transactional id only if the client may do this to it.
@@ -74,6 +78,27 @@ func (c *conn) transactionCode(err error, knowsFenced bool) int16 {
 		return kerr.InvalidProducerEpoch.Code
 	}
 	return compat.GroupCode(c.coordinatorError(err))
+}
+
+// maxRepeats is enough for a lane that has been lost to close its shards. From then on the deputy holds a request for the next owner.
+const maxRepeats = 4
+
+// replyAfterRepeats is replyWhenStored for a request that its client may send only once. After one of the passing errors the node asks again, as
+// any other client would, until its patience is up. The request must be a barrier, or one that only a barrier could harm by overtaking it.
+func replyAfterRepeats[Answer any](c *call, attempt func() shard.Pending[Answer], respond func(Answer, error) kmsg.Response, patience time.Duration, passing ...error) {
+	first, until := attempt(), time.Now().Add(patience)
+	c.RaiseCharge(c.Charged() + goroutineBytes)
+	go func() {
+		ctx, cancel := context.WithTimeout(c.conn.ctx, patience+timing.Request)
+		defer cancel()
+		answer, err := first.Wait(ctx)
+		got := func(other error) bool { return errors.Is(err, other) }
+		for i := 0; i < maxRepeats && slices.ContainsFunc(passing, got) && !c.permit.Refused() && ctx.Err() == nil && time.Now().Before(until); i++ {
+			time.Sleep(timing.Tick)
+			answer, err = attempt().Wait(ctx)
+		}
+		c.reply(respond(answer, err))
+	}()
 }
 
 // transactionState is a connection's part in transactions.

@@ -46,10 +46,10 @@ func (p *Produce) outcome(try *Attempt) (offset, start int64, err error) {
 		return -1, -1, errTopicGone
 	case !try.Decided.Load():
 		return -1, -1, errUndecided
-	case a.TransactionalID != "" && (errors.Is(a.Err, lane.ErrPartClosed) || errors.Is(a.Err, lane.ErrOutOfOrder)):
-		return -1, -1, p.abortable(a) // if it is stored, that is in a transaction that will not commit
 	case a.InDoubt: // whatever the last owner's reason, it did not speak for those before
 		return -1, -1, Refuse(CodeInDoubt, a.Err.Error())
+	case a.TransactionalID != "" && (errors.Is(a.Err, lane.ErrPartClosed) || errors.Is(a.Err, lane.ErrOutOfOrder)):
+		return -1, -1, p.abortable(a)
 	case errors.Is(a.Err, lane.ErrDuplicate) && p.mayHaveStalled(a.Batch):
 		return -1, -1, Refuse(kerr.OutOfOrderSequenceNumber.Code, a.Err.Error())
 	case errors.Is(a.Err, lane.ErrNoRetry):

@@ -31,6 +31,18 @@ func (r Request) SentOnce() bool {
 	return r.NeedsItsConnection() && strings.Contains(strings.ToLower(r.ClientID), "kafkajs")
 }
 
+// CodeRepeatOffsets is the only code at which KafkaJS repeats a TxnOffsetCommit. It looks for a coordinator's
+// codes under other names than it gives them. Every other client retries this one too.
+var CodeRepeatOffsets = kerr.UnknownTopicOrPartition.Code
+
+// OffsetsCode is for the answer to a TxnOffsetCommit. KafkaJS may as well stay where it is, since any node serves any group.
+func OffsetsCode(code int16, isKafkaJS bool) int16 {
+	if isKafkaJS && (code == kerr.NotCoordinator.Code || code == kerr.CoordinatorNotAvailable.Code || code == kerr.CoordinatorLoadInProgress.Code) {
+		return CodeRepeatOffsets
+	}
+	return code
+}
+
 // NeedsWaking is true of librdkafka. After AddOffsetsToTxn it may wait for a group's coordinator that it has dropped, since that node had left Metadata.
 // It looks for another only when one of its connections opens or closes. So this node wakes it, by closing the one that the request came on.
 func (c *Conn) NeedsWaking() bool { return c.Gets(WakeOffsets) }

@@ -214,6 +214,9 @@ func (o *Owner) admit(c *cursor, a *Append) bool {
 	}
 	switch verdict {
 	case producers.InOrder:
+		if o.inquire(a) {
+			return false
+		}
 		if last != nil && !isAhead && (!inTable || last.Offset < c.spilling) {
 			o.carry(a, *last)
 		}

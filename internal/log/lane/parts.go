@@ -12,8 +12,8 @@ import (
 	"driftlog/internal/timing"
 )
 
-// This file is a partition's half of a transaction. A part's first batch is drafted at once, and the shard is asked to
-// enlist the part meanwhile, so the two writes overlap. The shard's messages are in parts_messages.go.
+// This file is a partition's half of a transaction. A part's first batch is drafted once the shard expects it (parts_inquiry.go), and the
+// shard is asked to enlist the part meanwhile, so the two writes overlap. The shard's messages are in parts_messages.go.
 //
 //   - A batch is acknowledged only once it is committed, and its part is enlisted and open. So is a retry.
 //   - A part has one producer epoch. Batches of a later one wait until it closes.
@@ -34,6 +34,11 @@ type parts struct {
 	bytes  int
 	// tended are those that are not enlisted, or have appends waiting, in the order in which they are due.
 	tended []*openPart
+
+	// inquiries are about parts that are yet to open. inquiriesDue has them in order, among some that have ended.
+	inquiries    map[producerOf]*inquiry
+	inquiriesDue []*inquiry
+	lastInquiry  uint64
 
 	// sweeps has a fence for each producer that has been swept, and swept is for those that it has forgotten.
 	sweeps map[int64]sweep
@@ -88,9 +93,11 @@ func (o *Owner) mayJoin(c *cursor, a *Append) bool {
 	if !a.RaisesEpochs {
 		fence = max(fence, c.arrived) // an earlier owner may have swept it
 	}
-	switch p := o.parts.open[a.producer()]; {
+	switch p, q := o.parts.open[a.producer()], o.parts.inquiries[a.producer()]; {
 	case !order.Passes(a.Sender.Connected.Sub(o.clients.Began), fence):
 		o.Answer(a.outcome(ErrOldRoute))
+	case q != nil:
+		q.waiting = append(q.waiting, a)
 	case p == nil && (o.parts.counts[a.Partition] >= maxOpenParts || o.parts.bytes >= maxOpenPartBytes):
 		o.Answer(a.outcome(ErrTooManyParts))
 	case a.OnlyFirst && p.has(a):
@@ -205,7 +212,6 @@ func (o *Owner) forgetPart(p *openPart, refusal error) {
 	p.closed, p.unacked = true, o.refuseWaiting(p.unacked, Never, refusal)
 }
 
-// judgeHeld puts the appends that a part has held ahead of any that were parked since.
 func (o *Owner) judgeHeld(p *openPart) {
 	if len(p.held) == 0 {
 		return
@@ -214,7 +220,13 @@ func (o *Owner) judgeHeld(p *openPart) {
 	for i, b := range p.held {
 		appends[i] = b.Append
 	}
-	p.held, o.parked = nil, append(appends, o.parked...)
+	p.held = nil
+	o.judgeAgain(appends)
+}
+
+// judgeAgain puts appends that have waited ahead of any that were parked since.
+func (o *Owner) judgeAgain(appends []*Append) {
+	o.parked = append(appends, o.parked...)
 	o.Throttle(o.throttled)
 }
 
@@ -233,6 +245,7 @@ func (o *Owner) refuseWaiting(waiting []waitingBatch, since time.Duration, err e
 
 // dropParts gives up those of the partitions that take no more appends here. Their next owner inherits them.
 func (o *Owner) dropParts(gone func(format.Partition) bool) {
+	o.dropInquiries(gone)
 	for _, producer := range slices.SortedFunc(maps.Keys(o.parts.open), producerOf.compare) {
 		if p := o.parts.open[producer]; gone(p.partition) {
 			o.forgetPart(p, ErrNotOwner)

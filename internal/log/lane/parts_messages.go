@@ -20,6 +20,8 @@ func (o *Owner) Hear(m part.Message) {
 	p := o.parts.open[producer]
 	named := p != nil && p.name() == m.Part
 	switch m.Kind {
+	case part.Expected, part.Unexpected:
+		o.hearOfInquiry(m)
 	case part.Enlisted:
 		if named && m.Term == term && !p.enlisted {
 			o.enlisted(p)

@@ -105,6 +105,7 @@ type Append struct {
 
 	recalled *producers.Recall // the last that it waited for
 	cameAt   time.Duration     // on the owner's clock
+	inquired bool              // it has waited for its transaction's shard, and may open a part
 
 	// The outcome, set before Waiter is called.
 	Offset int64 // of the batch's first event
@@ -119,7 +120,7 @@ type Append struct {
 
 // Renew undoes all that a lane has done to the append, which can then be given to another.
 func (a *Append) Renew() {
-	a.ClockMillis, a.recalled, a.cameAt = 0, nil, 0
+	a.ClockMillis, a.recalled, a.cameAt, a.inquired = 0, nil, 0, false
 	a.Offset, a.Start, a.AppendTime, a.Err, a.InDoubt = 0, 0, 0, nil, false
 }
 

@@ -200,7 +200,7 @@ func (s *Stepper) Step(event func(*Owner)) {
 
 // settle does what is due, pays for it, and sets the timer for what is not due yet.
 func (s *Stepper) settle(now time.Duration) Effects {
-	heldUntil := min(s.owner.clients.ReleaseDue(now), s.owner.tendParts(now))
+	heldUntil := min(s.owner.clients.ReleaseDue(now), s.owner.tendInquiries(now), s.owner.tendParts(now))
 	if s.owner.groupsAwait == s.owner.Drafting() {
 		s.owner.Defer(s.commitFlushAt)
 	}

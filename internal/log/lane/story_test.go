@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -97,6 +98,8 @@ type actor struct {
 	// bodies, unless it is nil, keeps those that are committed.
 	bodies bodies
 	end    *chain.End
+	// inquiring leaves inquiries to the test. Otherwise every part is expected.
+	inquiring bool
 }
 
 func (a *actor) collect() {
@@ -114,6 +117,12 @@ func (a *actor) collect() {
 	}
 	if effects.End != nil {
 		a.end = effects.End
+	}
+	for _, m := range effects.Messages {
+		if m.Kind == part.Inquire && !a.inquiring {
+			a.said = slices.DeleteFunc(a.said, func(said part.Message) bool { return said.Kind == part.Inquire })
+			a.tell(part.Expected, m)
+		}
 	}
 }
 

@@ -22,9 +22,17 @@ type Gate struct {
 
 // Pass reports whether a request came on the connection that carried the last, or on one that was made since. If so it is now the last.
 func (g *Gate) Pass(c Connection, now time.Time) bool {
-	if !g.At.IsZero() && (c.ID != g.Carrier || c.ID == 0) && !c.Since.After(g.At) {
+	if !g.admits(c) {
 		return false
 	}
 	*g = Gate{c.ID, now}
 	return true
 }
+
+func (g *Gate) admits(c Connection) bool { return g.At.IsZero() || g.Carries(c) || c.Since.After(g.At) }
+
+// Carries reports whether a connection brought the last request.
+func (g *Gate) Carries(c Connection) bool { return c.ID == g.Carrier && c.ID != 0 }
+
+// LeftBehind reports whether the producer is known to have gone from a connection to another. Unlike Pass, it gives the benefit of any doubt.
+func (g *Gate) LeftBehind(c Connection) bool { return g.Carrier != 0 && c.ID != 0 && !g.admits(c) }

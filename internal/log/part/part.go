@@ -7,6 +7,8 @@
 // zombie. So whoever asks repeats the question every [Retry] until it has an answer, and any message may be handled twice.
 //
 //	owner                     shard
+//	  |------- Inquire -------->|   before a partition drafts the part's first batch
+//	  |<------ Expected --------|   from memory
 //	  |------- Enlist --------->|   as the part's first batch is drafted, and again from each new owner
 //	  |<------ Enlisted --------|   once that is committed
 //	  |<--- Commit or Abort ----|   once the outcome is committed, or the refusal is confirmed
@@ -92,11 +94,16 @@ const (
 	// HangUp is for a partition's own node, and for those that forward appends to it, when a Sweep has shut out the producer's connections.
 	// They close those before they bring a batch that would be refused. It has no answer, and no promise depends on it.
 	HangUp
+	// Inquire asks whether the producer may open a part in Part.Place, and is not repeated. Earlier builds drop it.
+	Inquire
+	// Expected and Unexpected answer it, with its Term and Nonce. The first promises nothing. The second waits until the shard's lane is confirmed.
+	Expected
+	Unexpected
 )
 
 // ToShard reports whether a message is for the shard of its transactional id. The others are for the owner of Part.Place.
 func (k Kind) ToShard() bool {
-	return k == Enlist || k == Closed || k == Open || k == Swept
+	return k == Enlist || k == Closed || k == Open || k == Swept || k == Inquire
 }
 
 // A Message is comparable, and shares no memory.
@@ -105,11 +112,11 @@ type Message struct {
 	// Producer is the one that opened the part, with the epoch that it had then.
 	Producer Producer
 	Part     Name
-	// Term is the sender's in Enlist.
+	// Term is the sender's in Enlist and Inquire.
 	Term Term
-	// Fenced, in Abort, says that the producer's epoch is over.
+	// Fenced, in Abort and Unexpected, says that the producer's epoch is over.
 	Fenced bool
-	// Nonce joins Swept to its Sweep.
+	// Nonce joins an answer to its Sweep or Inquire.
 	Nonce uint64
 }
 

@@ -1,0 +1,35 @@
+# A request that was given up before a commit joined the next transaction
+
+**Found by** an independent test of transactions, with raw requests and without KIP-890.
+
+## How it showed
+
+A Produce and a TxnOffsetCommit were held up. Their client gave up on them, and committed. They arrived during its next transaction, which had added neither that partition nor that group, and were committed with it.
+
+## The cause
+
+Only an abort made the coordinator sweep. The design, the model and the simulator all assumed that a producer commits only when everything is acknowledged. And an Add recorded nothing, so any place could enlist a part.
+
+## The fix
+
+- Once a transaction of the epoch has ended, a part is enlisted only from a place that the next one has [added](reversed-commit.md#the-fix).
+- A commit that leaves an added place without a part is treated as an abort is: places are swept before they are added again. So the late request stays out even if the next transaction adds the same place. Kafka lets it in.
+- A place whose part was refused is swept too. Otherwise a repeat of its Enlist could succeed while the refusal was on its way.
+
+A transaction that began under an earlier build has no places on record, and keeps the old rule until it ends. If a shard goes from this build to an earlier one and back
+between an Add and its first write, that write is refused, and the producer has to abort.
+
+## The tests
+
+`TestARequestThatWasGivenUpBeforeACommitJoinsNoLaterTransaction` has whole nodes. `TestATransactionHasPartsOnlyInThePlacesThatItHasAdded`, `TestAPlaceThatWasAddedAndNotWrittenToIsSweptBeforeItIsAddedAgain` and
+`TestAPlaceWhosePartWasRefusedIsSweptBeforeItIsAdded` have one rule each, with moves between any steps. [spec/outcomes.pml](../../spec/outcomes.pml) fails without either of the first two.
+
+## The cost
+
+That of [recording Adds](reversed-commit.md#the-cost). A stock client writes to all that it adds, so it meets no more sweeps than before.
+
+## What is left
+
+A client may give up on a later request to a place in which its transaction already has a part, commit, and add that place again. The late request then has the same bytes and the same connection
+as a first request of the next transaction could. Only closing the producer's connections after every commit would tell them apart. That was not built: it would have a batch refused in every transaction,
+and [some clients stop](../../test/known/bugs/400-old-transactions-fail.txt) when a connection breaks. Java and librdkafka never commit after they have given up on a request. This is `late-after-a-commit`.
