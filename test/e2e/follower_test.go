@@ -122,9 +122,13 @@ func (f *follower) logSlowest(ctx context.Context) {
 	f.topic.t.Logf("the slowest read came %v after its ack", slowest.Round(time.Millisecond))
 }
 
-// trickle keeps a few events a second going to each partition.
+// trickle keeps a few events a second going to each partition, and returns when each has had one acknowledged.
 func (tp *topic) trickle(ctx context.Context, brokers []string) {
 	p := tp.producer(brokers, kgo.RequestTimeoutOverhead(time.Second), kgo.ProduceRequestTimeout(time.Second))
+	for range tp.partitions {
+		p.send(ctx)
+	}
+	must(tp.t, p.Flush(ctx))
 	inBackground(ctx, tp.t, func(ctx context.Context) {
 		for range max(tp.partitions, 16) {
 			p.send(ctx)
