@@ -16,7 +16,11 @@ func TestKcatProducesAndResumesAcrossANodesDeath(t *testing.T) {
 		r := newRig(t, manyPartitions, s)
 		r.wantMatch(r.kcat("", "-L"), fmt.Sprintf(`topic "%s" with %d partitions`, r.name, manyPartitions))
 		r.wantKcatRoundTrip(loadOf("early", eventsPerLoad))
-		victim(r).Kill()
+		dead := victim(r)
+		dead.Kill()
+		// librdkafka dials its first seed while it is still adding the others. If that one has refused by then, all the
+		// brokers that it knows are down, and kcat exits before it has reached any node.
+		r.brokers = append(slices.DeleteFunc(r.brokers, func(seed string) bool { return seed == dead.KafkaAddr }), dead.KafkaAddr)
 		r.wantKcatRoundTrip(loadOf("late", eventsPerLoad))
 	})
 }
