@@ -75,7 +75,7 @@ class Handle:
             report("done", handle=self.number, offset=call(*words) or 0)
         except KafkaException as exception:
             error = exception.args[0]
-            timed_out = error.retriable() or error.code() in (KafkaError._TIMED_OUT, KafkaError._TRANSPORT)
+            timed_out = error.retriable() or error.code() in (KafkaError._TIMED_OUT, KafkaError._TIMED_OUT_QUEUE, KafkaError._TRANSPORT)
             report("done", handle=self.number, error=str(error), timed_out=timed_out)
 
     def set(self, name, value):
