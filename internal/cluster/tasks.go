@@ -50,7 +50,7 @@ func (t *Tasks) probe(ctx context.Context) {
 	defer stop()
 	t.stopProbe.Store(&stop)
 	tell(func(j *fitness.Judge) { j.ProbeBegan(probe) })
-	well := probe.Make(probing, t.Client, key, t.probes, func() { tell((*fitness.Judge).ProbeStepped) }) == nil && (!probe.Whole || t.computes())
+	well := probe.Make(probing, t.Client, key, t.probes, func() { tell((*fitness.Judge).ProbeStepped) }) == nil && (!probe.Computes || t.computes())
 	tell(func(j *fitness.Judge) { j.ProbeEnded(well) })
 	// Not waited for, so that deletes which fail hold up no probe. The next one gives this up.
 	if t.stopClearing != nil {

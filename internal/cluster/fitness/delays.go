@@ -33,6 +33,12 @@ type Delays struct {
 	Append time.Duration
 }
 
+// less takes a wait for the processor out of the delays that include it.
+func (d Delays) less(wait time.Duration) Delays {
+	d.Link, d.Put, d.Append = max(d.Link-wait, 0), max(d.Put-wait, 0), max(d.Append-wait, 0)
+	return d
+}
+
 // A window is the Delays so far.
 type window struct {
 	awake, stalled time.Duration
@@ -121,8 +127,7 @@ func (j *Judge) closeWindow() {
 	if own.Link < queueMargin && max(j.work.Store.Latency, j.work.Store.LatestLatency) > lateFactor*j.usualLatency()+workMargin {
 		moved = j.work.Store.Moved - w.stored // the trouble is on the way to the store, which the other bytes do not take
 	}
-	copy(w.rates[1:], w.rates[:])
-	w.rates[0] = moved * 1000 / length.Milliseconds()
+	push(w.rates[:], moved*1000/length.Milliseconds())
 	busy := busyShare*(j.work.Computed-w.computed) >= length && (own.Link >= queueMargin || own.Stalled > stalledMargin)
 	own.Rate, own.Latency = slices.Max(w.rates[:]), j.work.Store.Latency
 	j.window = window{
@@ -130,6 +135,7 @@ func (j *Judge) closeWindow() {
 		wasFull: w.full, wasStored: j.work.Store.Moved - w.stored, busy: busy, idle: len(w.puts) == 0, rates: w.rates,
 		attempts: [...]attempts{{j.work.Store.Attempts, j.work.Store.Lost}, w.attempts[0]},
 	}
+	j.observeCrowding()
 	if own.Late = j.late(blocked, w.starved); own.Late && !busy {
 		j.arrears = min(j.arrears+lateWeight, slowAt)
 	} else {
@@ -142,8 +148,7 @@ func (j *Judge) closeWindow() {
 
 // late reports whether the node is worse off than its neighbours. blocked says that appends waited, and none ended.
 func (j *Judge) late(blocked, starved bool) bool {
-	own := j.signs
-	over := func(delay, usual, margin time.Duration) bool { return usual > 0 && delay > lateFactor*usual+margin }
+	own := j.signs.Delays.less(j.crowding.shared())
 	link := j.usual(func(n Neighbour) time.Duration { return n.Link })
 	owner, known := j.owner()
 	if known && owner.Strained {
@@ -154,7 +159,7 @@ func (j *Judge) late(blocked, starved bool) bool {
 	if starved {
 		return true
 	}
-	if over(own.Stalled, j.usual(func(n Neighbour) time.Duration { return n.Stalled + 1 }), stalledMargin) || over(own.Link, link, linkMargin) {
+	if j.crowding.exceeds(own.Stalled) || over(own.Link, link, linkMargin) {
 		return true
 	}
 	// On a link that is only just too narrow, p99 doubles while medians hardly rise. So two small delays count as one large one.
@@ -171,6 +176,10 @@ func (j *Judge) late(blocked, starved bool) bool {
 	default:
 		return behind(own.Append, owner.Crew.Append, owner.Link+owner.Stalled)
 	}
+}
+
+func over(delay, usual, margin time.Duration) bool {
+	return usual > 0 && delay > lateFactor*usual+margin
 }
 
 // usual is the median of those neighbours' figures that are not zero.

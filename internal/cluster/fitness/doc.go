@@ -17,6 +17,7 @@
 //
 //	judge.go    when a spell begins and ends
 //	delays.go   whether a node is late
+//	crowding.go what is forgiven when all are short of processor
 //	recovery.go what is forgiven when the store has been slow for all
 //	probe.go    what a node tries out, for itself or for a neighbour
 //	seat.go     when a member that has lost touch with its owner leaves the maps

@@ -108,6 +108,7 @@ type Judge struct {
 	lag       time.Duration
 	storeless bool
 	recovery  recovery
+	crowding  crowding
 	window    window
 	arrears   int
 	// timelyAt is when it last had no arrears, and doubtedUntil when those that it has had will be forgiven.
@@ -127,6 +128,8 @@ type spell struct {
 	began     time.Duration
 	// proof is the size of the probe that will end it.
 	proof int64
+	// stalled is the worst of the windows that led to it.
+	stalled time.Duration
 	// refused says that it began only for a refused pack.
 	refused bool
 }
@@ -181,7 +184,7 @@ func (j *Judge) Tick(now time.Duration, work Work, company Company) {
 }
 
 func (j *Judge) beginSpell(condition format.Condition, least time.Duration, proof int64) {
-	j.spell, j.arrears = spell{condition: condition, began: j.now, proof: proof}, 0
+	j.spell, j.arrears = spell{condition: condition, began: j.now, proof: proof, stalled: j.crowding.worst()}, 0
 	j.wait.begin(j.now, least)
 }
 

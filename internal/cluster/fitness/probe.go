@@ -33,10 +33,10 @@ const (
 	probeRest, restRate, shownFor = 500 * time.Millisecond, 2 << 20, 8 * time.Second
 )
 
-// A Probe is work like a node's. A Whole one reads back all of a part and computes for a moment too.
+// A Probe is work like a node's. A Whole one reads back all of a part. One that Computes must also get the use of its processors for a moment.
 type Probe struct {
-	Bytes int64
-	Whole bool
+	Bytes           int64
+	Whole, Computes bool
 }
 
 // probing is the probe that is running, or else the last.
@@ -119,11 +119,13 @@ func (j *Judge) neededProbe() (probe Probe) {
 	} else if j.signs.Crew.Members >= ampleWitnesses {
 		probe.Bytes = min(probe.Bytes, partBytes) // its whole crew's appends would wait behind it
 	}
+	// Neighbours are not asked to compute, so only a node that was shorter of processor than they are is held to that.
+	starved := s.condition == format.Slow && j.crowding.exceeds(s.stalled)
 	switch {
 	case s.condition == format.Slow && j.now-s.began >= longestSpell:
-		return Probe{minProbeBytes, true} // a sound node may not have so much to spare either
+		return Probe{minProbeBytes, true, starved} // a sound node may not have so much to spare either
 	case s != spell{} && j.hasWaited():
-		return Probe{s.proof, s.condition == format.Slow}
+		return Probe{s.proof, s.condition == format.Slow, starved}
 	case s != spell{}:
 		return Probe{}
 	case j.readsHang():
