@@ -46,6 +46,7 @@ func TestKafkaStreamsCountsExactly(t *testing.T) {
 
 func TestQuixStreamsCountsExactly(t *testing.T) {
 	r, dir := newRig(t, "quix")
+	r.fragile = true
 	r.start(2, python(dir), copiedOnce, totalled)
 	r.breakEverything("changelog__app--repartition.payments.merchant--default")
 }
@@ -86,6 +87,7 @@ func TestALoopCopiesExactlyOnce(t *testing.T) {
 			commands := map[string][]string{"franz": {dir + "/app"}, "librdkafka": python(dir), "java": r.java(dir, "Loop")}
 			r.start(2, commands[library], copiedOnce)
 			r.breakEverything()
+			r.wantTimeoutsOnlyAtTheFrozenNode()
 		})
 	}
 }

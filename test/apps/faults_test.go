@@ -47,8 +47,38 @@ func (r *rig) waitForNodes() {
 	}
 }
 
+// settle returns once every instance of a fragile application has committed work since it was given its partitions.
+// To have caught up is not enough: an instance also commits as its partitions are revoked, and another may still be starting.
+func (r *rig) settle() {
+	for r.fragile {
+		members := r.waitForAStableGroup()
+		if slices.Equal(members, r.settled) {
+			return
+		}
+		r.catchUp("the group has new members")
+		r.settled = members
+	}
+}
+
+// waitForAStableGroup returns its members' ids.
+func (r *rig) waitForAStableGroup() (members []string) {
+	var g kadm.DescribedGroup
+	r.ask("every instance to have partitions", func(ctx context.Context, admin *kadm.Client) error {
+		groups, err := admin.DescribeGroups(ctx, group)
+		if g = groups[group]; err == nil && (g.State != "Stable" || len(g.Members) != len(r.instances)) {
+			err = fmt.Errorf("the group is %s, with %d members", g.State, len(g.Members))
+		}
+		return err
+	})
+	for _, m := range g.Members {
+		members = append(members, m.MemberID)
+	}
+	return members
+}
+
 func (r *rig) killEachNode() {
 	for _, n := range r.nodes {
+		r.settle()
 		n.Kill()
 		r.catchUp("%s is killed", n.Name)
 		r.startNodes(n)
@@ -57,6 +87,7 @@ func (r *rig) killEachNode() {
 
 func (r *rig) freezeEachNodeShortly() {
 	for _, n := range r.nodes {
+		r.settle()
 		n.Pause()
 		time.Sleep(shortFreeze)
 		n.Resume()
@@ -67,7 +98,9 @@ func (r *rig) freezeEachNodeShortly() {
 
 // freezeCoordinator wakes the node only once its clients have given up their requests, which it then finds.
 func (r *rig) freezeCoordinator() {
+	r.settle()
 	n := r.coordinator()
+	r.longFrozen = n.address
 	n.Pause()
 	defer n.Resume()
 	frozen, count := time.Now(), r.soFar()
@@ -85,6 +118,22 @@ func (r *rig) freezeCoordinator() {
 	r.catchUp("%s, a coordinator, was frozen for %.0f s", n.Name, time.Since(frozen).Seconds())
 	r.thawed = false
 	r.waitForNodes()
+}
+
+// timedOutSession is the log of the franz-go loop, and names the node that it has given up on.
+var timedOutSession = regexp.MustCompile(`starting a new session: .*[> ](\S+): i/o timeout`)
+
+func (r *rig) wantTimeoutsOnlyAtTheFrozenNode() {
+	for _, i := range r.instances {
+		said, err := os.ReadFile(i.LogPath)
+		r.must(err)
+		for n, found := range timedOutSession.FindAllStringSubmatch(string(said), -1) {
+			// Each takes 30 s, so the freeze has room for two.
+			if found[1] != r.longFrozen || n >= 2 {
+				r.Errorf("the freeze of %s does not explain why %s is %s", r.longFrozen, i.Name, found[0])
+			}
+		}
+	}
 }
 
 // delayedWorker is the log of a Connect worker that waited a minute for the frozen node, and so left its group by itself.
@@ -134,13 +183,7 @@ func (r *rig) coordinator() (found node) {
 
 // freezeInstance makes a zombie, which wakes in the middle of work that another instance has since done.
 func (r *rig) freezeInstance() {
-	r.ask("every instance to have partitions", func(ctx context.Context, admin *kadm.Client) error {
-		groups, err := admin.DescribeGroups(ctx, group)
-		if g := groups[group]; err == nil && (g.State != "Stable" || len(g.Members) != len(r.instances)) {
-			err = fmt.Errorf("the group is %s, with %d members", g.State, len(g.Members))
-		}
-		return err
-	})
+	r.waitForAStableGroup()
 	r.catchUp("the group is stable")
 	sleeper := r.instances[0]
 	sleeper.Pause()

@@ -16,9 +16,9 @@ import (
 
 func main() {
 	for {
-		// A session fails if it happens to ask a dead node for its coordinator twice in a row.
+		// A session fails if it happens to ask a dead node for its coordinator twice in a row, or has asked a frozen one for 30 s.
 		err := runSession(context.Background())
-		if !errors.Is(err, syscall.ECONNREFUSED) {
+		if !errors.Is(err, syscall.ECONNREFUSED) && !errors.Is(err, os.ErrDeadlineExceeded) {
 			log.Fatal(err)
 		}
 		log.Print("starting a new session: ", err)
@@ -28,6 +28,7 @@ func main() {
 func runSession(ctx context.Context) error {
 	session, err := kgo.NewGroupTransactSession(
 		kgo.SeedBrokers(strings.Split(os.Args[1], ",")...), kgo.TransactionalID(os.Args[2]),
+		kgo.TransactionTimeout(time.Minute), // as in the other clients; its own default is 40 s
 		kgo.ConsumerGroup("app"), kgo.ConsumeTopics("payments"), kgo.FetchIsolationLevel(kgo.ReadCommitted()),
 		kgo.WithLogger(kgo.BasicLogger(os.Stderr, kgo.LogLevelInfo, func() string { return time.Now().Format("15:04:05.000 ") })),
 	)
