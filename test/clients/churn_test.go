@@ -71,6 +71,8 @@ func testChurn(t *testing.T, s shape, fault string, able func(Client) bool) {
 					return len(readAgain) == fewPartitions
 				})
 				took := slices.MaxFunc(slices.Collect(maps.Values(readAgain)), time.Time.Compare).Sub(died)
+				now := time.Now()
+				took -= now.Round(0).Sub(died) - now.Sub(died) // drivers go by the wall clock, which runs on while the machine is suspended
 				figure := fmt.Sprintf("every partition is read again after %.1f s and %d changes, and %v is promised", took.Seconds(), churn.changes-changes, deadMemberBound)
 				switch {
 				case took <= deadMemberBound:

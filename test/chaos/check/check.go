@@ -40,6 +40,7 @@ type checker struct {
 	lacks       []history.Means
 	memoryBytes int64
 	conditions  conditions
+	suspensions []history.Entry
 	// timed waits for the end, when every fault around it is known.
 	timed, rerouted []history.Entry
 	lags            []lag
@@ -160,6 +161,8 @@ func (c *checker) takeNews(e history.Entry) {
 		c.seekers.take(c, e)
 	case history.Healed, history.Starved:
 		c.conditions.take(e)
+	case history.Suspended:
+		c.suspensions = append(c.suspensions, e)
 	case history.TookOver:
 		c.deliveries.newOwnersAt = append(c.deliveries.newOwnersAt, e.At)
 		if c.report.Takeovers += e.Value; c.loaded {

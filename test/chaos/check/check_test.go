@@ -189,6 +189,11 @@ func (h story) listsAhead(node string, fetched float64) {
 	h.add(history.Entry{Kind: history.Latest, Asked: s(6.0), At: s(6.1), Node: node, Topic: history.Main, Offset: 3})
 }
 
+func (h story) expiresAfterSuspension(at, length float64) {
+	h["earliest"].Asked, h["earliest"].At = s(8.9), s(9)
+	h.add(history.Entry{Kind: history.Suspended, At: s(at), Value: int64(s(length))})
+}
+
 func (h story) judge(t *testing.T) *Report {
 	t.Helper()
 	var entries []history.Entry
@@ -331,6 +336,8 @@ var violations = []struct {
 	{"a seek passes its event", Seeks, func(h story) { h["sought"].Offset = 2 }},
 	{"an event outstays its retention", ExpiresInTime, func(h story) { h["not yet"].Asked, h["not yet"].At = s(100), s(101) }},
 	{"an event expires early", NothingEarly, func(h story) { h["earliest"].At = s(9) }},
+	{"an event expires early, across a short suspension", NothingEarly, func(h story) { h.expiresAfterSuspension(5, 1) }},
+	{"an event expires early, and is younger than a suspension", NothingEarly, func(h story) { h.expiresAfterSuspension(0.25, 8) }},
 	{"a kept event expires", NothingEarly, func(h story) { h["earliest"].Topic = history.Main }},
 
 	{"an append is acknowledged in an outage", NoFalseAcks, func(h story) {
@@ -450,6 +457,7 @@ func TestWhatIsAllowedIsNotAViolation(t *testing.T) {
 		h.add(e)
 	}
 	for name, doctor := range map[string]func(story){
+		"an event ages while the machine is suspended":   func(h story) { h.expiresAfterSuspension(5, 2) },
 		"an unacknowledged event is stored":              func(h story) { h.audits(a, b, c, x) },
 		"an unacknowledged append is absent":             func(h story) { h.onlyAudited(a) },
 		"an overtaken event that timed out is stored":    func(h story) { h["early refused"].Code = kerr.RequestTimedOut.Code; h.landsLast(early) },

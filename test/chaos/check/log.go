@@ -309,6 +309,16 @@ func (c *checker) noteOldest(e history.Entry, p *partition) {
 	}
 }
 
+// suspendedSince is time in which events have aged, though no process ran.
+func (c *checker) suspendedSince(at time.Duration) (total time.Duration) {
+	for _, e := range c.suspensions {
+		if e.At > at {
+			total += time.Duration(e.Value)
+		}
+	}
+	return total
+}
+
 // checkStart checks that all below an offset was due to expire. An event is appended after it is
 // sent, and the youngest known one below is enough, since appends are in the order of their offsets.
 func (c *checker) checkStart(e history.Entry, p *partition, start int64) {
@@ -318,7 +328,7 @@ func (c *checker) checkStart(e history.Entry, p *partition, start int64) {
 	}
 	for offset := min(start, int64(len(p.cells))) - 1; offset >= 0; offset-- {
 		if sent := c.event(p.cells[offset].event); sent != nil {
-			age := e.At - sent.sentAt
+			age := e.At - sent.sentAt + c.suspendedSince(sent.sentAt)
 			c.expect(NothingEarly, age >= history.BriefRetention, e.At, "%s%s has %v@%d gone after %v", e.Node, e.Client, p, offset, age)
 			c.report.SawExpiry = true
 			return

@@ -148,6 +148,9 @@ const (
 	AuditEnd Kind = "audit"    // the audit found that the partition ends at Offset
 	Sought   Kind = "sought"   // a seek to the time in Text gave Offset, and by what the audit read it is Value
 	Verified Kind = "verified" // "driftlog verify" ran; Text is its complaint, if any
+
+	// Suspended says that the machine has just stood still for Value nanoseconds, which the history's clock does not count.
+	Suspended Kind = "suspended"
 )
 
 // An Effect is what a fault does, as far as the promises' conditions care.

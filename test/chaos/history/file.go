@@ -17,6 +17,9 @@ import (
 // maxQueuedEntries is several seconds' worth, so that a slow disk does not hold clients back.
 const maxQueuedEntries = 1 << 16
 
+// minSuspension is more than the two clocks differ by otherwise.
+const minSuspension = 10 * time.Millisecond
+
 // A Recorder writes a history. It is safe for concurrent use.
 type Recorder struct {
 	// Began is the history's first entry.
@@ -28,6 +31,8 @@ type Recorder struct {
 	mu     sync.Mutex
 	queue  chan Entry
 	closed bool
+	// wallOrigin is what the wall clock less the history's has lately been.
+	wallOrigin time.Time
 }
 
 // Create starts a history with a Began entry.
@@ -59,7 +64,7 @@ func Continue(path string) (*Recorder, error) {
 
 func newRecorder(file *os.File, began Entry) *Recorder {
 	r := &Recorder{
-		Began: began, origin: time.Now().Add(-time.Since(began.Wall)),
+		Began: began, origin: time.Now().Add(-time.Since(began.Wall)), wallOrigin: began.Wall.Round(0),
 		queue: make(chan Entry, maxQueuedEntries), written: make(chan error, 1),
 	}
 	go func() { r.written <- errors.Join(r.write(file), file.Close()) }()
@@ -82,10 +87,16 @@ func (r *Recorder) Now() time.Duration { return time.Since(r.origin).Truncate(ti
 func (r *Recorder) Record(e Entry) time.Duration {
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	wall := time.Now() // read first, so that a wait for the processor does not look like a suspension
 	e.At = r.Now()
-	if !r.closed {
-		r.queue <- e
+	if r.closed {
+		return e.At
 	}
+	if lost := wall.Sub(r.wallOrigin) - e.At; lost >= minSuspension {
+		r.wallOrigin = r.wallOrigin.Add(lost)
+		r.queue <- Entry{Kind: Suspended, At: e.At, Value: int64(lost)}
+	}
+	r.queue <- e
 	return e.At
 }
 

@@ -5,6 +5,7 @@ import (
 	"path/filepath"
 	"slices"
 	"testing"
+	"time"
 )
 
 func readAll(path string) (entries []Entry, err error) {
@@ -51,5 +52,23 @@ func TestAHistoryThatWasCutShortIsAnError(t *testing.T) {
 	}
 	if _, err := readAll(path); err == nil {
 		t.Error("it passes for a complete one")
+	}
+}
+
+func TestAStepOfTheWallClockIsRecordedOnce(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "history")
+	r, err := Create(path, Entry{})
+	if err == nil {
+		r.wallOrigin = r.wallOrigin.Add(-time.Hour)
+		r.Record(Entry{Kind: Sent})
+	}
+	record(t, r, err, Entry{Kind: Acked})
+	entries, err := readAll(path)
+	var lost time.Duration
+	for _, e := range entries {
+		lost += time.Duration(e.Value)
+	}
+	if err != nil || entries[1].Kind != Suspended || lost.Round(time.Hour) != time.Hour {
+		t.Errorf("the history is %+v: %v", entries, err)
 	}
 }
