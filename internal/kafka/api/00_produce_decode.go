@@ -33,6 +33,8 @@ func (p *produce) decode(c *call, body []byte) error {
 	p.transactionalID = string(p.TransactionalID[:min(len(p.TransactionalID), part.MaxIDBytes+1)]) // which is enough to refuse it
 	if p.Surplus != nil {
 		return p.checkSurplus()
+	} else if err == nil && len(p.partitions) == 0 {
+		return c.request().CheckEmptyProduce()
 	}
 	return err
 }

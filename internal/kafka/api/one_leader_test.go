@@ -61,6 +61,16 @@ func TestANodeThatIsStoppingTakesAllOfARequestOfKafkaJSOrNone(t *testing.T) {
 	}
 }
 
+func TestAProduceWithNoBatchesIsNoSuccessForKafkaJS(t *testing.T) {
+	s := startTCP(t)
+	kafkaJS := s.dial()
+	kafkaJS.send(&kmsg.ProduceRequest{Version: 7, Acks: -1, TimeoutMillis: 30_000})
+	kafkaJS.expectClosed()
+	if response := ask[*kmsg.ProduceResponse](s.dial(), &kmsg.ProduceRequest{Version: 9, Acks: -1, TimeoutMillis: 30_000}); len(response.Topics) > 0 {
+		t.Errorf("another client gets %+v", response)
+	}
+}
+
 func TestANodeThatIsAboutToStopRefusesNoWholeRequestForNothing(t *testing.T) {
 	made := func(leaderEpoch int32, producer int64, blank int16) []byte {
 		draft := batchtest.Draft(batchtest.Events([]byte("event"))...)

@@ -232,6 +232,17 @@ func (p *Produce) IgnoresPause() bool { return p.piped && p.Gets(EarlyRefusals) 
 // IsAlone reports whether no other request without idempotence is unanswered on the connection.
 func (p *Produce) IsAlone() bool { return p.pipeline.unanswered.Load() <= 1 }
 
+var errDroppedSend = errors.New("a Produce with no batches: KafkaJS has mixed its brokers up and dropped a send, so make a new producer")
+
+// CheckEmptyProduce returns an error if a Produce with no batches must close its connection, since no reply to it can have one.
+// KafkaJS would take any reply for the success of the events that it left out (journal/bugs/kafkajs-empty-send.md).
+func (r Request) CheckEmptyProduce() error {
+	if r.LooksLikeKafkaJS() {
+		return errDroppedSend
+	}
+	return nil
+}
+
 // RepeatsWhole reports whether the client may be KafkaJS, and will send again what is refused. Its batches show more than its
 // versions do: Java and franz-go leave the leader epoch at -1, and Sarama without idempotence is known by its traits.
 func (p *Produce) RepeatsWhole(appends []lane.Append) bool {
