@@ -9,7 +9,6 @@ import (
 	"github.com/twmb/franz-go/pkg/kgo"
 
 	"driftlog/internal/node"
-	"driftlog/test/known"
 	"driftlog/test/virtual"
 )
 
@@ -34,7 +33,7 @@ func TestACutBetweenNodesStartsNoFightWithALongFlushInterval(t *testing.T) {
 			n.CutFromPeers()
 		}
 		if taken := int(takeoversAfter(45*time.Second) - before); taken > len(nodes) { // each lane may be yielded once
-			known.Shows(t, "long-flush-fight", "living owners lost their lanes %d times in 45 s", taken)
+			t.Errorf("living owners lost their lanes %d times in 45 s", taken)
 		}
 	})
 }

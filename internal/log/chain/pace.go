@@ -17,7 +17,7 @@ type Limits struct {
 }
 
 const (
-	// PulseInterval is how often a pulsing owner writes, even with nothing to say.
+	// PulseInterval is how often a pulsing owner writes, even with nothing to say, and whatever its flush interval: watchers count on that.
 	PulseInterval = 100 * time.Millisecond
 	// idleProbeInterval is how often an idle owner looks for a seal in its next slot.
 	idleProbeInterval = time.Second
@@ -71,12 +71,14 @@ func (o *Owner) nextPut() time.Duration {
 		return Never
 	case o.sent < len(o.pending) || o.phase == handingOver || bytes >= o.limits.SegmentBytes:
 		return o.lastPut
+	case changes && o.pulsing:
+		return min(max(o.nextFlush, o.deferred), o.lastPut+PulseInterval)
 	case changes:
 		return max(o.nextFlush, o.deferred)
 	case o.pulsing && o.content.Empty():
 		return o.lastPut + EmptyPulseInterval
 	case o.pulsing:
-		return o.lastPut + max(PulseInterval, o.limits.FlushInterval)
+		return o.lastPut + PulseInterval
 	}
 	return Never
 }
