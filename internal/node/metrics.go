@@ -35,6 +35,11 @@ func newMetrics(n *Node) (*prometheus.Registry, metrics) {
 		return factory.NewCounterVec(prometheus.CounterOpts{Name: name, Help: help}, []string{label})
 	}
 	sent := counters("driftlog_read_bytes_total", "Batches sent to readers, as a lane's owner or from a copy of it.", "as")
+	takeovers := counters("driftlog_takeovers_total",
+		"Lanes taken over, by this node's role at the time: watch if the owner was lost, follow or take if it gave the lane up.", "role")
+	for _, role := range []routing.Action{routing.Follow, routing.Watch, routing.Take} {
+		takeovers.WithLabelValues(role.String()) // an alert on a rise needs the zero before it
+	}
 	return registry, metrics{
 		sentAsOwner: sent.WithLabelValues("owner"), sentAsMember: sent.WithLabelValues("member"),
 		crossZone: counters("driftlog_cross_zone_bytes_total", "Bytes that this node has sent to nodes in other zones.", "kind"),
@@ -49,8 +54,7 @@ func newMetrics(n *Node) (*prometheus.Registry, metrics) {
 		}),
 		transactions: counters("driftlog_transactions_total",
 			"Transactions that have ended in this node's shards: committed, aborted by their producer, or fenced by a timeout or a new producer.", "outcome"),
-		takeovers: counters("driftlog_takeovers_total",
-			"Lanes taken over, by this node's role at the time: watch if the owner was lost, follow or take if it gave the lane up.", "role"),
+		takeovers: takeovers,
 	}
 }
 

@@ -22,7 +22,7 @@ func (n *Node) joinParts() {
 	n.metadata.Cluster = n.cluster
 	n.admin = metadata.Admin{Catalog: n.catalog, Cluster: n.cluster, Logger: n.logger, Began: time.Now(), FoundLanes: n.catalog.Snapshot().Lanes()}
 	n.clock = storecheck.Clock{Cluster: n.cluster, Store: n.store}
-	n.images = replica.Images{Cluster: n.cluster, Replicas: n.replicas, Logger: n.logger}
+	n.images = replica.Images{Cluster: n.cluster, Replicas: n.replicas}
 	n.owners = forward.Owners{View: n.cluster.View, Mesh: n.cluster.Mesh, OwnLane: n.reads.Owner, Lookup: n.reads.Lookup}
 	n.recipients = courier.Recipients{Transactions: n.transactions.Hear, Groups: n.groups.Hear, OwnLane: n.reads.Owner}
 	n.owner = lanes.Owner{

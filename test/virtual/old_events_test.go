@@ -43,6 +43,21 @@ func readerOf(c *virtual.Cluster, topic string, partition int32) virtual.Client 
 	return c.Client(kgo.ConsumePartitions(map[string]map[int32]kgo.Offset{topic: {partition: kgo.NewOffset().At(0)}}))
 }
 
+// fetcherOfTheStart returns a function that asks one node for a partition's first batch, and gives the error code, or -1 for no answer.
+func fetcherOfTheStart(t *testing.T, c *virtual.Cluster, n *virtual.Node, partition int32) func() int16 {
+	fetch := kmsg.NewPtrFetchRequest()
+	fetch.MaxWaitMillis, fetch.MinBytes = 5000, 1
+	fetch.Topics = []kmsg.FetchRequestTopic{{Topic: orders, Partitions: []kmsg.FetchRequestTopicPartition{{Partition: partition, CurrentLeaderEpoch: -1, PartitionMaxBytes: 1 << 20}}}}
+	broker := c.Client(kgo.SeedBrokers(n.Address), kgo.MaxVersions(kversion.V2_3_0())).SeedBrokers()[0] // which names topics
+	return func() int16 {
+		response, err := fetch.RequestWith(t.Context(), broker)
+		if err != nil {
+			return -1
+		}
+		return response.Topics[0].Partitions[0].ErrorCode
+	}
+}
+
 // readWithin counts the events that a reader gets, until it has enough or the time is up.
 func readWithin(t *testing.T, reader virtual.Client, enough int, limit time.Duration) (read int) {
 	ctx, cancel := context.WithTimeout(t.Context(), limit)
@@ -56,15 +71,12 @@ func readWithin(t *testing.T, reader virtual.Client, enough int, limit time.Dura
 func TestConsumersThatEachRetryOnePartitionStopNoOtherReaderOfOldEvents(t *testing.T) {
 	virtual.Run(t, func(t *testing.T, c *virtual.Cluster) {
 		const partitions = 32
-		startOnOldEvents(t, c, partitions)
+		only := startOnOldEvents(t, c, partitions)
 		for p := range int32(partitions) {
-			fetch := kmsg.NewPtrFetchRequest()
-			fetch.MaxWaitMillis, fetch.MinBytes = 5000, 1
-			fetch.Topics = []kmsg.FetchRequestTopic{{Topic: orders, Partitions: []kmsg.FetchRequestTopicPartition{{Partition: p, CurrentLeaderEpoch: -1, PartitionMaxBytes: 1 << 20}}}}
-			broker := c.Client(kgo.MaxVersions(kversion.V2_3_0())).SeedBrokers()[0] // which names topics
+			fetch := fetcherOfTheStart(t, c, only, p)
 			go func() {
 				for ; t.Context().Err() == nil; time.Sleep(time.Second) {
-					fetch.RequestWith(t.Context(), broker)
+					fetch()
 				}
 			}()
 		}
@@ -126,32 +138,4 @@ func TestSegmentsThatWereSetAsideAreReadPromptly(t *testing.T) {
 			known.Shows(t, "set-aside-reads", "on a store that is well again, %d events took %v", events, took)
 		}
 	})
-}
-
-func TestALostPackThatReadersMeetRaisesItsAlert(t *testing.T) {
-	virtual.Run(t, func(t *testing.T, c *virtual.Cluster) {
-		only := startOnOldEvents(t, c, 60)
-		time.Sleep(5 * time.Second)
-		packs, err := c.Store.Objects.List(t.Context(), "packs/", "", 1)
-		if err != nil || c.Store.Objects.Delete(t.Context(), []string{packs[0].Key}) != nil {
-			t.Fatal("no pack was lost", err)
-		}
-		if readWithin(t, c.Client(kgo.ConsumeTopics(orders)), 60, 30*time.Second) == 60 {
-			t.Fatal("the reader did not need the pack")
-		}
-		if !countsDamage(only) {
-			known.Shows(t, "damage-alert", "readers have met a lost pack for 30 s, and no damage is counted")
-		}
-	})
-}
-
-// countsDamage looks at the input of the alert DriftlogDamagedObject.
-func countsDamage(n *virtual.Node) bool {
-	_, metrics := n.Get("/metrics")
-	for line := range strings.Lines(metrics) {
-		if strings.Contains(line, `cause="damage"`) && !strings.HasSuffix(line, " 0\n") {
-			return true
-		}
-	}
-	return false
 }

@@ -90,6 +90,9 @@ func (r *Read) OfPacks() archive.Read {
 	return cold
 }
 
+// WentBy reports whether a cold read was sent to the packs that its partition has in a sighting.
+func (r *Read) WentBy(p *fold.Sighting) bool { return r.root == p.Root }
+
 // TakeCold takes the answer to that.
 func (r *Read) TakeCold(cold *archive.Read) {
 	r.Batches, r.Bytes, r.Aborts, r.Err, r.Loading = cold.Batches, cold.Bytes, cold.Aborts, cold.Err, cold.Bytes == 0 && cold.Err == nil

@@ -45,7 +45,7 @@ func NewMetrics(registerer prometheus.Registerer, tail *tail.Tail, cold *archive
 	if registerer != nil {
 		registerer.MustRegister(watches)
 	}
-	return &Metrics{
+	m := &Metrics{
 		watches:        watches,
 		written:        with.NewCounterVec(counter("chore_written_bytes", "Bytes that chores have put, by the first part of their keys."), []string{"prefix"}),
 		recalls:        with.NewCounterVec(counter("producer_recalls", "Appends that waited for a look at their producer's spill, or at the log."), []string{"source"}),
@@ -62,6 +62,9 @@ func NewMetrics(registerer prometheus.Registerer, tail *tail.Tail, cold *archive
 		deleted:  with.NewCounterVec(counter("chore_deleted_objects", "Objects deleted, by chore."), []string{"chore"}),
 		failures: with.NewCounterVec(counter("chore_failures", "Rounds of chores that failed, for a missing or damaged object or for a request that the store would not serve."), []string{"chore", "cause"}),
 	}
+	m.expect(ownersChores...)
+	m.expect(choreRead)
+	return m
 }
 
 // A countingClient counts what is put through it.

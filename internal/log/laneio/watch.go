@@ -16,6 +16,12 @@ import (
 
 const causeDamage, causeStore = "damage", "store"
 
+// choreRead stands for readers, which may be alone in meeting an old pack.
+const choreRead = "read"
+
+// ownersChores begin with a takeover, and may fail before the next scrape.
+var ownersChores = []string{"pack", "merge", "checkpoint", "collect", "expire", "bury", "let-go", "sweep", "sweep-chain", "rewrite", "clean", "spill", "release", "adopt"}
+
 // A Watch reports on one chore, of a lane or of the node, in the log and in the metrics.
 // Its methods are called by the chore's own goroutine.
 type Watch struct {
@@ -30,12 +36,21 @@ type Watch struct {
 // Watch begins to report on a chore.
 func (m *Metrics) Watch(chore string, logger *slog.Logger) *Watch {
 	w := &Watch{metrics: m, name: chore, logger: logger.With("chore", chore)}
-	// An alert on a rise needs the zero before it.
-	m.failures.WithLabelValues(chore, causeDamage)
-	m.failures.WithLabelValues(chore, causeStore)
+	m.expect(chore)
 	m.watches.locked(func() { m.watches.open[w] = true })
 	return w
 }
+
+// expect makes the chores' series, since an alert on a rise needs a sample of the zero before it.
+func (m *Metrics) expect(chores ...string) {
+	for _, chore := range chores {
+		m.failures.WithLabelValues(chore, causeDamage)
+		m.failures.WithLabelValues(chore, causeStore)
+	}
+}
+
+// ReadDamage counts a fetch that has met a missing or damaged object.
+func (m *Metrics) ReadDamage() { m.failures.WithLabelValues(choreRead, causeDamage).Inc() }
 
 // Begin says that a round starts.
 func (w *Watch) Begin() {

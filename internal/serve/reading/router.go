@@ -67,18 +67,9 @@ func (rt *Router) Read(ctx context.Context, reads []lane.Read, maxBytes int) <-c
 	if len(cold) == 0 {
 		return changed
 	}
-	shareRoom(reads, cold, maxBytes, rt.readCold)
+	shareRoom(reads, cold, maxBytes, rt.Lanes.ReadCold)
+	rt.judgeFailures(ctx, cold)
 	return changedOrLoaded
-}
-
-func (rt *Router) readCold(id format.LaneID, reads []*lane.Read, maxBytes int, atLeastOne bool) (bytes int) {
-	bytes = rt.Lanes.ReadCold(id, reads, maxBytes, atLeastOne)
-	for _, r := range reads {
-		if r.Err != nil && rt.Owner(r.Partition) == nil && !rt.Replicas.Current(id) {
-			r.Err = lane.ErrNotOwner // only a node with the newest root can call a pack damaged
-		}
-	}
-	return bytes
 }
 
 // A source is what answers for a partition: a lane that this node owns, or else its replica of one.

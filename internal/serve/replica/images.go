@@ -2,7 +2,6 @@ package replica
 
 import (
 	"context"
-	"log/slog"
 	"slices"
 	"sync"
 	"time"
@@ -18,7 +17,6 @@ import (
 type Images struct {
 	Cluster  *cluster.Cluster
 	Replicas *Replicas
-	Logger   *slog.Logger
 }
 
 // Run spares a node that comes late to a stale lane all the slots since its last checkpoint.
