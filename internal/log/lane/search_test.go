@@ -111,6 +111,19 @@ func TestABatchThatIsSentAgainInANewEpochIsStoredOnce(t *testing.T) {
 	}
 }
 
+// B and C are stored, and the client has heard only of C when it begins a new epoch.
+func TestABatchThatIsSentAgainInANewEpochIsNotAcknowledgedBehindALaterOne(t *testing.T) {
+	s := newStage(t)
+	owner := s.found()
+	s.wantOffset(owner.commit(0), 0)
+	s.wantOffset(owner.finish(owner.send(7, 0, 1, 2)), 1)
+	if again := owner.finish(owner.send(7, 1, 0, 1)); again.Err == nil && again.Offset == 3 {
+		known.Shows(t, "hasty-order", "B is acknowledged at offset 3, behind C")
+	} else if again.Err == nil {
+		s.wantOffset(again, 0)
+	}
+}
+
 // KafkaJS gives an event with no key to the next partition at each attempt. The owner cannot tell this from a
 // producer that heard its ack, and then had the same event again: see journal/bugs/kafkajs-unkeyed-duplicates.md.
 func TestAnEventThatIsSentAgainToAnotherPartitionIsStoredOnce(t *testing.T) {

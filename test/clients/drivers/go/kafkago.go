@@ -88,7 +88,11 @@ func (m *kafkaGoMember) run(ctx context.Context) {
 }
 
 func (m *kafkaGoMember) read(ctx context.Context, assignment kafka.PartitionAssignment) {
-	reader := kafka.NewReader(kafka.ReaderConfig{Brokers: m.brokers, Topic: m.topic, Partition: assignment.ID, ErrorLogger: log.Default()})
+	config := kafka.ReaderConfig{Brokers: m.brokers, Topic: m.topic, Partition: assignment.ID, ErrorLogger: log.Default()}
+	if m.settings["isolation.level"] == "read_committed" {
+		config.IsolationLevel = kafka.ReadCommitted
+	}
+	reader := kafka.NewReader(config)
 	reader.SetOffset(assignment.Offset)
 	for ctx.Err() == nil {
 		event, err := reader.FetchMessage(ctx)
