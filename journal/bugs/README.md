@@ -151,3 +151,29 @@ T transactions, H a hang, S security, M memory, P a promise of time, and C a tes
 | [late-after-commit](late-after-commit.md) | A request that was given up before a commit joined the next transaction |
 | [refused-and-stored](refused-and-stored.md) | A transaction's batch was refused for certain, and stored |
 | [kafkajs-offsets-after-abort](kafkajs-offsets-after-abort.md) | KafkaJS's `sendOffsets` threw after an abort |
+| [deleted-events-at-a-replica](deleted-events-at-a-replica.md) | A replica served events that DeleteRecords had removed |
+| [many-cold-readers](many-cold-readers.md) | Every node read a cold lane at once |
+| [slow-to-leave-the-maps](slow-to-leave-the-maps.md) | A node that clients could not reach stayed in the maps for over 10 s |
+| [storeless-alias](storeless-alias.md) | franz-go stayed at an alias that had lost the store |
+| [lane-for-a-slow-newcomer](lane-for-a-slow-newcomer.md) | A lane was handed to a new node whose store was slow |
+| [stopped-while-taking](stopped-while-taking.md) | A node that was stopped as it took an empty lane did not hand it on |
+| [memory-after-an-outage](memory-after-an-outage.md) | A node of 256 MiB reached 266 after an outage |
+| [starved-replays](starved-replays.md) | Replays under a throttle left a partition unread for half a minute |
+| [expiry-backlog](expiry-backlog.md) | A backlog of expired packs was deleted many times too slowly |
+| [late-replica-damage](late-replica-damage.md) | A late replica called a sound bucket damaged |
+| [damage-alert](damage-alert.md) | DriftlogDamagedObject missed damage |
+| [long-flush-fight](long-flush-fight.md) | With a long --flush-interval, nodes that were cut apart fought over lanes |
+| [hasty-order](hasty-order.md) | An acknowledged event of librdkafka lay behind a later one |
+| [retention-after-merging](retention-after-merging.md) | Merged events outlive a lowered retention |
+| [retention-after-cleaning](retention-after-cleaning.md) | Cleaned events outlive a new retention |
+| [retention-after-downtime](retention-after-downtime.md) | Downtime starts the retention of unpacked events again |
+| [windowed-pass](windowed-pass.md) | Passes are slow on a topic that is compacted and expires too |
+| [trimmed-sections](trimmed-sections.md) | A pack that is nearly all trimmed is not rewritten |
+| [wide-replay](wide-replay.md) | A replay of thousands of partitions makes no progress |
+| [stuck-readers](stuck-readers.md) | Consumers that repeat one old fetch starve the others |
+| [caught-up-pins](caught-up-pins.md) | Consumers that have caught up keep their last old batch pinned |
+| [set-aside-reads](set-aside-reads.md) | Segments that were set aside are read slowly, and uncharged |
+| [topics-kept-for-ever](topics-kept-for-ever.md) | A move is slow beside many topics that are kept for ever |
+| [close-skips](close-skips.md) | librdkafka's close() commits past unread events of a transactional topic |
+| [kafka-go-reads-aborted](kafka-go-reads-aborted.md) | kafka-go reads aborted events under ReadCommitted |
+| [kafkajs-empty-send](kafkajs-empty-send.md) | KafkaJS was told that sends and commits succeeded, and nothing was stored |
