@@ -32,10 +32,14 @@ func (c *Catalog) readAfresh(ctx context.Context) error {
 	return nil
 }
 
+func listCheckpoints(ctx context.Context, client store.Client, class store.Class, limit int) ([]store.Object, error) {
+	return store.ListWanted(ctx, client, store.Request{Op: store.List, Class: class, Key: format.CatalogCheckpointsPrefix, Limit: limit}, format.IsCatalogCheckpointKey)
+}
+
 // readCheckpoint returns the newest that the store serves and that is sound, or else the empty catalog.
 // Its failures only cost time, since the slots have all that a checkpoint has.
 func readCheckpoint(ctx context.Context, client store.Client) *Snapshot {
-	listing, _ := store.Do(ctx, client, store.Request{Op: store.List, Class: store.Flush, Key: format.CatalogCheckpointsPrefix, Limit: keptCheckpoints}).Listing()
+	listing, _ := listCheckpoints(ctx, client, store.Flush, keptCheckpoints)
 	for _, object := range listing {
 		got := store.Do(ctx, client, store.Request{Op: store.Get, Class: store.Flush, Key: object.Key})
 		if s, err := store.Decode(got, restore); err == nil && object.Key == format.CatalogCheckpointKey(s.Slots()) {
@@ -86,7 +90,7 @@ func (c *Catalog) WriteCheckpoint(ctx context.Context) error {
 	if err := store.Do(ctx, client, put).Err; err != nil {
 		return err
 	}
-	listing, err := store.Do(ctx, client, store.Request{Op: store.List, Class: store.Collect, Key: format.CatalogCheckpointsPrefix, Limit: store.MaxDeleteKeys}).Listing()
+	listing, err := listCheckpoints(ctx, client, store.Collect, store.MaxDeleteKeys)
 	if len(listing) <= keptCheckpoints {
 		return err
 	}

@@ -191,3 +191,14 @@ func TestANodeStartsFromTheChainIfNoCheckpointIsServed(t *testing.T) {
 		startBeside(t, first)
 	})
 }
+
+func TestOthersObjectsAmongTheCheckpointsAreKept(t *testing.T) {
+	c := open(newClient(), 3)
+	furnish(t, c)
+	for _, name := range []string{"0.csv", "1.csv", "cluster"} {
+		store.Do(t.Context(), c.client, store.Request{Op: store.Put, Key: format.CatalogCheckpointsPrefix + name})
+	}
+	if err := c.WriteCheckpoint(t.Context()); err != nil || len(checkpointKeys(t, c.client)) != 4 {
+		t.Errorf("of a checkpoint and three other objects, %q are left: %v", checkpointKeys(t, c.client), err)
+	}
+}

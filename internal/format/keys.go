@@ -57,7 +57,8 @@ var NumberedPrefixes = [...]string{CatalogPrefix + "0", EpochsPrefix + "0", "seg
 
 // LastingPrefixes begin the keys of all objects that are more than a hint, and that only Driftlog may delete.
 var LastingPrefixes = [...]string{
-	ClusterKey, CatalogPrefix, IDBlocksPrefix, BrokersPrefix, EpochsPrefix, "segments/", "checkpoints/", "checkpoint-parts/", SpillsPrefix, "packs/", UnsafePrefix,
+	ClusterKey, CatalogPrefix, CatalogCopiesPrefix, IDBlocksPrefix, IDBlockCopiesPrefix, BrokersPrefix, EpochsPrefix,
+	"segments/", "checkpoints/", "checkpoint-parts/", SpillsPrefix, "packs/", UnsafePrefix,
 }
 
 func CatalogKey(slot int64) string { return fmt.Sprintf("%s%012d", CatalogPrefix, slot) }
