@@ -182,7 +182,7 @@ func (n *Node) assemble(ctx context.Context) error {
 		return err
 	}
 	n.clusterID, n.secret = base64.RawURLEncoding.EncodeToString(record.ID[:]), record.PeerSecret
-	n.checks.Expect(n.clusterID, n.secret)
+	n.checks.Expect(n.clusterID, record)
 	return n.assembleCluster()
 }
 
@@ -219,7 +219,7 @@ func (n *Node) assembleCluster() (err error) {
 	if err != nil {
 		return err
 	}
-	n.cluster.Mesh.TakeErrand = n.courier.TakeErrand
+	n.cluster.Mesh.TakeErrand, n.checks.UseSecret = n.courier.TakeErrand, n.cluster.Mesh.UseSecret
 	n.forwarder = n.newForwarder()
 	n.assembleReads()
 	n.ownerships = &roles.Ownerships{

@@ -128,3 +128,24 @@ func TestANewNodeTakesNoWorkWhileItsPeersAreSlowToBeVetted(t *testing.T) {
 		}
 	})
 }
+
+func TestTheClustersRecordIsPutBackAfterANodeHasStartedWithoutIt(t *testing.T) {
+	virtual.Run(t, func(t *testing.T, c *virtual.Cluster) {
+		addNode := func() {
+			c.Start(1)
+			time.Sleep(5 * time.Second)
+			for _, n := range c.Nodes() {
+				c.Await("all nodes serve together", func() bool { return n.Ready() && int(n.Metric("driftlog_members")) == len(c.Nodes()) })
+			}
+		}
+		addNode()
+		backup, _ := c.Store.NewBucket("backup")
+		copyObjects(t, c.Store.Objects, backup, format.ClusterKey)
+		if err := c.Store.Objects.Delete(t.Context(), []string{format.ClusterKey}); err != nil {
+			t.Fatal(err)
+		}
+		addNode()
+		copyObjects(t, backup, c.Store.Objects, format.ClusterKey)
+		addNode()
+	})
+}

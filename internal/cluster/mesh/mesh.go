@@ -73,7 +73,7 @@ type Mesh struct {
 	TakeErrand func([]byte)
 
 	config Config
-	tls    *tls.Config
+	tls    atomic.Pointer[tls.Config]
 	moved  atomic.Int64
 
 	mu sync.Mutex
@@ -92,8 +92,17 @@ type wire struct {
 }
 
 func New(config Config) (*Mesh, error) {
-	secured, err := peerTLS(config.Secret)
-	return &Mesh{config: config, tls: secured, wires: map[format.NodeID][]*wire{}, dialling: map[format.NodeID]bool{}}, err
+	m := &Mesh{config: config, wires: map[format.NodeID][]*wire{}, dialling: map[format.NodeID]bool{}}
+	return m, m.UseSecret(config.Secret)
+}
+
+// UseSecret replaces [Config.Secret], for the connections that are made from now on.
+func (m *Mesh) UseSecret(secret [32]byte) error {
+	secured, err := peerTLS(secret)
+	if err == nil {
+		m.tls.Store(secured)
+	}
+	return err
 }
 
 // Moved counts the bytes of all its connections, both ways.

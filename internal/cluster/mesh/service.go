@@ -55,7 +55,7 @@ func IsUnoffered(err error) bool {
 
 // offering leaves out the versions before the write version. A node that has only those cannot follow the cluster.
 func (m *Mesh) offering(services ...Service) *tls.Config {
-	config, oldest := m.tls.Clone(), m.config.WriteVersion()
+	config, oldest := m.tls.Load().Clone(), m.config.WriteVersion()
 	for _, service := range services {
 		for v := format.Newest; v >= oldest; v-- {
 			config.NextProtos = append(config.NextProtos, fmt.Sprintf("%s/%d", service, v))

@@ -15,14 +15,21 @@ var ErrReplaced = errors.New("the bucket no longer holds this cluster")
 
 // WatchBucket is needed because every slot of an emptied bucket is free, so an owner would go on
 // acknowledging events that no other node could find.
+//
+// It also follows the peers' secret. A node that starts while the cluster's record is lost writes one with a new secret, and an operator may put the old one back.
 func (w *Watch) WatchBucket(ctx context.Context) {
+	secret := w.record.PeerSecret
 	for more := true; more; more = sleep.For(ctx, timing.Poll) {
-		w.checkBucket(ctx)
+		if record := w.checkBucket(ctx); record.ID == w.record.ID && record.PeerSecret != secret {
+			secret = record.PeerSecret
+			w.Logger.Warn("the cluster's record has been replaced, so this node takes its key for peers", "err", w.UseSecret(secret))
+		}
 	}
 }
 
 // holdsCluster reports whether the bucket does, if the store says. One that still has the cluster's mark has lost an object, and has not been emptied.
-func (w *Watch) holdsCluster(ctx context.Context) (holds, known bool) {
+// The record is zero unless it was read.
+func (w *Watch) holdsCluster(ctx context.Context) (record format.Cluster, holds, known bool) {
 	result := store.Do(ctx, w.Store, store.Request{Op: store.Get, Class: store.Live, Key: format.ClusterKey})
 	if result.Absent() {
 		if holds = w.Store.ShowsMark(ctx); holds {
@@ -30,20 +37,25 @@ func (w *Watch) holdsCluster(ctx context.Context) (holds, known bool) {
 				w.Logger.Error("the cluster's record is missing from the bucket: put a copy back", "key", format.ClusterKey)
 			})
 		}
-		return holds, true
+		return format.Cluster{}, holds, true
 	}
 	record, err := store.Decode(result, format.DecodeCluster)
-	return err == nil && record.PeerSecret == w.secret, err == nil
+	if err != nil {
+		return format.Cluster{}, false, false
+	}
+	return record, record.ID == w.record.ID, true
 }
 
-func (w *Watch) checkBucket(ctx context.Context) {
-	if holds, known := w.holdsCluster(ctx); known && !holds {
+func (w *Watch) checkBucket(ctx context.Context) format.Cluster {
+	record, holds, known := w.holdsCluster(ctx)
+	if known && !holds {
 		w.closing.Do(func() {
 			w.Logger.Error("the bucket no longer holds this cluster, so the node serves nothing more; restore the bucket, and restart the node",
 				"store", w.URL, "cluster", w.clusterID)
 			close(w.replaced)
 		})
 	}
+	return record
 }
 
 // HoldWrite has a node that wakes check the bucket before it changes anything there, since another cluster may have begun

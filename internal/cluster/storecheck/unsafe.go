@@ -81,7 +81,7 @@ func (w *Watch) condemnOwnBucket(ctx context.Context, evidence string) {
 	if w.checkedAt.Load() == nil {
 		return // the node does not know its cluster yet, and has its races ahead of it
 	}
-	if holds, _ := w.holdsCluster(ctx); holds {
+	if _, holds, _ := w.holdsCluster(ctx); holds {
 		w.Condemn(&race.Unsafe{Evidence: evidence})
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/singleflight"
 	"golang.org/x/time/rate"
 
+	"driftlog/internal/format"
 	"driftlog/internal/pause"
 	"driftlog/internal/store"
 	"driftlog/internal/store/driver"
@@ -20,6 +21,8 @@ import (
 type WatchConfig struct {
 	// Store may be set later, before the first request, since its options name the Watch.
 	Store *driver.Driver
+	// UseSecret is given the peers' secret when the cluster's record has been replaced. It must be set before WatchBucket runs.
+	UseSecret func([32]byte) error
 	// URL is the store's, for the log.
 	URL    string
 	Keys   *driver.KeyNames
@@ -33,7 +36,7 @@ type Watch struct {
 	WatchConfig
 
 	clusterID  string
-	secret     [32]byte
+	record     format.Cluster
 	replaced   chan struct{}
 	closing    sync.Once
 	complaints rate.Sometimes
@@ -55,8 +58,8 @@ func NewWatch(config WatchConfig) *Watch {
 }
 
 // Expect says which cluster the bucket has just been found to hold.
-func (w *Watch) Expect(clusterID string, secret [32]byte) {
-	w.clusterID, w.secret = clusterID, secret
+func (w *Watch) Expect(clusterID string, record format.Cluster) {
+	w.clusterID, w.record = clusterID, record
 	w.checkedAt.Store(new(time.Now()))
 }
 
