@@ -18,6 +18,8 @@ const (
 	jumpSettles = time.Hour
 	// Two clocks may drift apart by store.MaxDateAge in each driftInterval.
 	driftInterval = time.Hour
+	// A date may seem to be maxLead ahead only because the anchor's was cut to a second, and took time to arrive.
+	maxLead = 3 * store.DateGrain
 )
 
 // A moment is a reading of both of this machine's clocks.
@@ -51,6 +53,14 @@ func (a anchor) bearsOut(date time.Time, sent, answered moment) bool {
 	return !a.date.IsZero() && a.at(sent).Sub(date) <= store.MaxDateAge && date.Sub(a.at(answered)) <= store.MaxDateAge
 }
 
+// lead is how far a date is ahead of all that this machine's clocks explain. Only the wall clock counts a suspend.
+func (a anchor) lead(date time.Time, m moment) store.Skew {
+	if lead := min(date.Sub(a.at(m)), date.Sub(m.wall)-a.ahead); lead > maxLead {
+		return store.Skew(lead)
+	}
+	return 0
+}
+
 // A ClockCheck holds the store's clock against this machine's. While they cannot both be right, the time is
 // unknown, so nothing expires, and whatever is stamped gets the latest time that it may be.
 // The machine's clocks can thus only keep things for longer.
@@ -66,6 +76,8 @@ type ClockCheck struct {
 	complainAt       time.Duration
 	// skew is from when the store's clock was first believed, until this machine's or a peer bears that out.
 	skew store.Skew
+	// lead is how far the date has jumped ahead, by too little to be doubted.
+	lead store.Skew
 }
 
 // hear takes an answer that says what the store holds.
@@ -81,6 +93,10 @@ func (c *ClockCheck) hear(clock *storeClock, sent, answered moment) {
 		c.skew = 0
 	case first:
 		c.skew = store.Skew(ahead)
+	}
+	// A date that is the machine's own time is more likely right than the anchor.
+	if c.lead = 0; !c.doubted && !c.believed.date.IsZero() && date.Sub(answered.wall).Abs() > maxLead {
+		c.lead = c.believed.lead(date, answered)
 	}
 	warn := c.skew != 0 && !skewed
 	complain := c.doubted && answered.elapsed >= c.complainAt
@@ -109,7 +125,11 @@ func (c *ClockCheck) believes(sent, answered moment) bool {
 			return false
 		}
 	case c.believed.bearsOut(c.date, sent, answered):
-		prompt = prompt && answered.elapsed-c.believed.elapsed >= driftInterval
+		due := driftInterval
+		if c.believed.lead(c.date, answered) > 0 {
+			due += jumpSettles
+		}
+		prompt = prompt && answered.elapsed-c.believed.elapsed >= due
 	case heard.ahead.Abs() > store.MaxDateAge && (heard.ahead-c.believed.ahead).Abs() > store.MaxDateAge:
 		c.jumped = anchor{}
 		return false
@@ -157,11 +177,11 @@ func (c *ClockCheck) latest(now moment) time.Time {
 	return other
 }
 
-// Skew is zero once this machine or a peer has borne the store's clock out.
+// Skew is zero once this machine or a peer has borne the store's clock out, unless that has since jumped ahead.
 func (c *ClockCheck) Skew() store.Skew {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return c.skew
+	return cmp.Or(c.skew, c.lead)
 }
 
 // BearOut takes the time of a peer that has no skew.

@@ -108,3 +108,36 @@ func TestANodeThatStartsWithTwoTimesGoesByBothUntilOneIsBorneOut(t *testing.T) {
 		want("a peer bears the store out", 0)
 	}
 }
+
+func TestADateThatIsBrieflyAheadEndsNothingEarly(t *testing.T) {
+	start := time.Date(2030, time.January, 1, 0, 0, 0, 0, time.UTC)
+	for _, machine := range []time.Duration{0, 20 * time.Second, -20 * time.Second} {
+		for _, jumpAt := range []time.Duration{time.Minute, driftInterval} {
+			var c ClockCheck
+			var clock storeClock
+			for at := time.Duration(0); at < jumpAt+2*time.Minute; at += time.Second {
+				truth := start.Add(at)
+				if clock.note(truth); at == jumpAt {
+					clock.note(truth.Add(55 * time.Second))
+				}
+				now := moment{truth.Add(machine), at}
+				c.hear(&clock, now, now)
+				// While the date is the same as the machine's, nothing speaks against it.
+				if off := c.Skew().Earliest(c.Time()).Sub(truth); off.Abs() > maxLead && (machine == 0 || (off-machine).Abs() > maxLead) {
+					t.Fatalf("%v after the jump, things expire %v early", at-jumpAt, off)
+				}
+			}
+		}
+	}
+}
+
+func TestAShortSuspendPutsNoDateInDoubt(t *testing.T) {
+	var c ClockCheck
+	now := moment{wall: time.Date(2030, time.January, 1, 0, 0, 0, 0, time.UTC)}
+	for range 2 {
+		if c.hear(&storeClock{newest: now.wall}, now, now); c.Skew() != 0 || !c.Time().Equal(now.wall) {
+			t.Errorf("the time is %v, give or take %v", c.Time(), time.Duration(c.Skew()))
+		}
+		now.wall = now.wall.Add(50 * time.Second)
+	}
+}
