@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"net/http/httptest"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -70,5 +71,26 @@ func TestAClaimIsWonOnlyOnceTheStoreIsBack(t *testing.T) {
 	}
 	if data, err := b.Get(t.Context(), "key", store.Range{}); string(data) != "x" {
 		t.Errorf("the claim is won, and the store has %q: %v", data, err)
+	}
+}
+
+func TestAPutThatIsAnsweredLikeAnEmptyFileCountsOnlyIfItWasStored(t *testing.T) {
+	b := open(t, localURL, serveBehind(t, func(w http.ResponseWriter, r *http.Request, local http.Handler) {
+		if r.Method != http.MethodPut {
+			local.ServeHTTP(w, r)
+			return
+		}
+		if strings.HasSuffix(r.URL.Path, "/stored") {
+			local.ServeHTTP(httptest.NewRecorder(), r)
+		}
+		_, _ = io.Copy(io.Discard, r.Body)
+		w.Header().Set("ETag", `"5e8f-0"`)
+		w.Header().Set("Last-Modified", time.Unix(1e9, 0).UTC().Format(http.TimeFormat))
+	}))
+	if err := b.PutIfAbsent(t.Context(), "dropped", body("x")); store.Decisive(err) {
+		t.Errorf("a put that the store never saw gives %v", err)
+	}
+	if err := b.PutIfAbsent(t.Context(), "stored", body("x")); err != nil {
+		t.Errorf("a put that was stored gives %v", err)
 	}
 }

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
+	awsmiddleware "github.com/aws/aws-sdk-go-v2/aws/middleware"
 	v4 "github.com/aws/aws-sdk-go-v2/aws/signer/v4"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
@@ -116,10 +117,14 @@ func (b *Bucket) put(ctx context.Context, key string, body [][]byte, ifNoneMatch
 		IfNoneMatch:    ifNoneMatch,
 		ChecksumCRC32C: checksum,
 	}, s3.WithAPIOptions(v4.SwapComputePayloadSHA256ForUnsignedPayloadMiddleware))
-	if err == nil {
-		b.expiry.note(key, out.Expiration)
+	if err != nil {
+		return err
 	}
-	return err
+	b.expiry.note(key, out.Expiration)
+	if resp, has := awsmiddleware.GetRawResponse(out.ResultMetadata).(*smithyhttp.Response); has && looksLikeAFile(resp.Header) {
+		return b.readBack(ctx, key, body)
+	}
+	return nil
 }
 
 func (b *Bucket) Get(ctx context.Context, key string, r store.Range) ([]byte, error) {

@@ -2,6 +2,7 @@ package s3
 
 import (
 	"bytes"
+	"context"
 	"encoding/xml"
 	"errors"
 	"fmt"
@@ -10,6 +11,9 @@ import (
 	"strings"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
+
+	"driftlog/internal/format"
+	"driftlog/internal/store"
 )
 
 // maxDeleteAnswerBytes has room for an error about each key.
@@ -63,6 +67,21 @@ func vouchPut(resp *http.Response) error {
 		return fmt.Errorf("%w: the answer to a put has no ETag", errNotTheStore)
 	}
 	return nil
+}
+
+// looksLikeAFile is for the answer to a put, which an empty file passes for in all else. Some store may answer so too, so it is checked and not refused.
+func looksLikeAFile(answer http.Header) bool {
+	return answer.Get("Last-Modified") != "" && answer.Get("X-Amz-Request-Id") == ""
+}
+
+// readBack returns nil if the store has the body. A probe need only be as long, or a race would not show that a second put has won its key.
+func (b *Bucket) readBack(ctx context.Context, key string, body [][]byte) error {
+	sent := bytes.Join(body, nil)
+	stored, err := b.Get(ctx, key, store.Range{})
+	if err == nil && len(stored) == len(sent) && (strings.HasPrefix(key, format.ProbePrefix) || bytes.Equal(stored, sent)) {
+		return nil
+	}
+	return fmt.Errorf("%w: a put was answered with an empty file, and cannot be read back", errNotTheStore)
 }
 
 // vouchGet keeps a page from being taken for a damaged object, or for another node's. An object that was
