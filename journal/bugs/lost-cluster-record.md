@@ -1,0 +1,17 @@
+# Losing the cluster's record, or putting it back, stopped the nodes
+
+**Found by** two independent tests of restores, with real processes.
+
+**How it showed.** If `cluster` was missing for 5 s, nodes took no append until they were restarted. A node that started meanwhile wrote a new record, which
+stopped any other, and was itself stopped when the copy was put back. The manual says that a copy mends an object with no restart.
+
+**Cause.** One 404, or another secret, was taken for a bucket that had been emptied.
+
+**Fix.** A bucket without the record is still the cluster's if `catalog/000000000000` has its mark. One with a record is if the id is the same, and the id follows from the mark.
+Forgiving a new secret alone would have left nodes that cannot link, so a node takes the record's secret for its next connections.
+
+**Tests.** `TestABucketThatHasLostOnlyTheClustersRecordIsNotTakenForEmptied`, `TestTheClustersRecordIsPutBackAfterANodeHasStartedWithoutIt`.
+
+**Cost.** A second get every 2 s while the record is missing.
+
+**What is left.** A node still stops if it cannot read the mark at that moment, or if its cluster is older than marks. It cannot then rule out an emptied bucket, in which it would lose what it acknowledges.
