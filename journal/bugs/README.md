@@ -26,6 +26,12 @@ T transactions, H a hang, S security, M memory, P a promise of time, and C a tes
 | [l17-lost-segments](l17-lost-segments.md) | L17: the offsets of lost segments went to other events |
 | [l18-emptied-bucket](l18-emptied-bucket.md) | L18: a new cluster took over what the old one's node wrote last |
 | [l19-new-epochs](l19-new-epochs.md) | L19: a batch that is sent again in a new epoch is stored twice |
+| [node-on-a-copy](node-on-a-copy.md) | A node on a copy of the bucket joined the live cluster |
+| [others-keys-deleted](others-keys-deleted.md) | A node deleted a cluster that lay below its prefix |
+| [empty-file-for-a-put](empty-file-for-a-put.md) | An empty file that a proxy served for a put counted as stored |
+| [small-date-jump](small-date-jump.md) | A `Date` that was under a minute ahead ended things early |
+| [lost-cluster-record](lost-cluster-record.md) | Losing the cluster's record, or putting it back, stopped the nodes |
+| [folders](folders.md) | Anyone could read a bucket in a folder, a copied one looked unmounted, and listings failed |
 | [t3-undated-deadline](t3-undated-deadline.md) | T3: a deadline that was set without the store's time restarted at every takeover |
 | [t6-ping-renews-a-connection](t6-ping-renews-a-connection.md) | T6: an ApiVersions request made an abandoned connection look new |
 | [h1-large-batch](h1-large-batch.md) | H1: a partition stopped for good at a large batch |
