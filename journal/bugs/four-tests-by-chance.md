@@ -28,6 +28,7 @@ Quix asks once for its commits and its partitions' ends when it is given partiti
   Aimed at that moment, a kill ended an instance in 10 of 13 runs, and a long freeze in 25 of 25. On Apache Kafka 4.4.0 each did in 3 of 3. A freeze of 4 s did in 8 of 9, and in neither of 2 on Kafka, which does not take clients off a broker so soon.
 
 The work that was set aside excused such endings. We excuse none, and fail a node only once both instances have committed work in the group as it is. The other applications get their faults as before.
+A new test, `TestQuixStreamsOutlivesANodeThatDiesDuringAnAssignment`, aims a kill at that moment. It wants exact counts, and shows the ending as `quix-ends-in-a-rebalance`.
 
 ## `TestKcatProducesAndResumesAcrossANodesDeath`
 

@@ -7,6 +7,9 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
+
+	"driftlog/test/known"
 )
 
 // start creates the application's topics, starts it, and returns once it keeps up with the payments.
@@ -49,6 +52,30 @@ func TestQuixStreamsCountsExactly(t *testing.T) {
 	r.fragile = true
 	r.start(2, python(dir), copiedOnce, totalled)
 	r.breakEverything("changelog__app--repartition.payments.merchant--default")
+}
+
+// It asks once for its commits and for each new partition's ends, and gives up if the node that was to answer fails.
+func TestQuixStreamsOutlivesANodeThatDiesDuringAnAssignment(t *testing.T) {
+	r, dir := newRig(t, "quix")
+	r.start(1, python(dir), copiedOnce, totalled)
+	r.startInstances(1, python(dir)...)
+	r.waitForAStableGroup()
+	r.nodes[0].Kill()
+	for _, i := range r.instances {
+		i.lapsed = time.Now()
+	}
+	r.catchUp("%s is killed", r.nodes[0].Name)
+	r.audit()
+	for _, i := range r.instances {
+		said, err := os.ReadFile(i.LogPath)
+		switch r.must(err); {
+		case !i.lapsed.IsZero(): // it has not been started again
+		case strings.Contains(string(said), "PartitionAssignmentError"):
+			known.Shows(t, "quix-ends-in-a-rebalance", "%s has ended", i.Name)
+		default:
+			t.Errorf("%s has ended for another reason: see %s", i.Name, i.LogPath)
+		}
+	}
 }
 
 func TestFlinkCountsExactlyFromItsCheckpoints(t *testing.T) {
