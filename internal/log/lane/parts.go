@@ -192,8 +192,8 @@ func (o *Owner) enlisted(p *openPart) {
 
 // closePart drafts a marker. Nothing holds one back, since it is what lets readers and the next transaction go on.
 func (o *Owner) closePart(c *cursor, p *openPart, commit bool, refusal error) {
-	c.appendTime = max(c.appendTime, o.clients.Began.Add(o.now).UnixMilli())
-	marker := &Append{Batch: batch.Marker(p.Producer, p.Epoch, commit, c.appendTime)}
+	const noTimestamp = -1 // or a seek by time would stop at the marker, ahead of events that are older than it asked for
+	marker := &Append{Batch: batch.Marker(p.Producer, p.Epoch, commit, noTimestamp)}
 	_ = o.makeRoom(format.BatchHeadBytes+format.MarkerHeadBytes, len(marker.Batch)) // the part's first batch took more
 	o.draftBatch(c, marker)
 	c.markers = append(c.markers, format.Marker{Producer: p.Producer, Offset: marker.Offset, Commit: commit})

@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+	"time"
 
 	"driftlog/internal/batch"
 	"driftlog/internal/batch/batchtest"
@@ -356,4 +357,24 @@ func TestForReadCommittedASeekByTimeFindsNothingFromTheFirstOpenPartOn(t *testin
 	owner.tell(part.Commit, enlist)
 	owner.finish(nil)
 	want(true, 0, 1, 2)
+}
+
+func TestASeekByTimeFindsAnEventAndNotAMarker(t *testing.T) {
+	s := newStage(t)
+	owner := s.found()
+	owner.clients.Began = time.UnixMilli(1000)
+	for i := range int64(3) {
+		draft := batchtest.Draft(batchtest.Events(nil)...)
+		draft.FirstTimestamp, draft.MaxTimestamp = 10*i, 10*i
+		draft.Attributes, draft.ProducerID, draft.ProducerEpoch, draft.FirstSequence = 0x10, 7, 0, int32(i)
+		owner.sendAs(Append{Batch: batchtest.Seal(draft), TransactionalID: "ledger", RaisesEpochs: true, Sender: Sender{Connected: owner.clients.Began}})
+		owner.tell(part.Commit, owner.enlistLast())
+		owner.finish(nil)
+	}
+	for seek, want := range map[Lookup]int64{{Question: AtTime, Argument: 20}: 4, {Question: AtTime, Argument: 21}: -1, {Question: NewestTime}: 4} {
+		q := &Lookup{Partition: payments, LeaderEpoch: AnyLeaderEpoch, Question: seek.Question, Argument: seek.Argument}
+		if LookUp(t.Context(), asked{owner}, asked{owner}, []*Lookup{q}); q.Err != nil || q.Offset != want {
+			t.Errorf("got %+v, want offset %d", q, want)
+		}
+	}
 }
