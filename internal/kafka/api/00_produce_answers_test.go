@@ -85,6 +85,7 @@ func TestEveryAnswerToAnAppendClaimsOnlyWhatIsKnown(t *testing.T) {
 		lane.ErrOutOfOrder:       never,
 		lane.ErrTooLate:          never,
 		lane.ErrOldProducerEpoch: never,
+		lane.ErrPlainInPart:      never,
 		lane.ErrOutOfRange:       never,
 		lane.ErrNoRetry:          never,
 		format.ErrTooLarge:       never,

@@ -47,6 +47,7 @@ var partitionCodes = []ErrorCode{
 	{lane.ErrDuplicate, kerr.RequestTimedOut}, // clients would take DUPLICATE_SEQUENCE_NUMBER for success
 	{lane.ErrTooLate, kerr.InvalidRecord},
 	{lane.ErrOldProducerEpoch, kerr.InvalidProducerEpoch},
+	{lane.ErrPlainInPart, kerr.InvalidTxnState},
 
 	{batch.ErrCorrupt, kerr.CorruptMessage},
 	{batch.ErrInvalid, kerr.InvalidRecord},

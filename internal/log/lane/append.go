@@ -204,6 +204,9 @@ func (o *Owner) admit(c *cursor, a *Append) bool {
 	case a.OnlyRetry && verdict != producers.Retry && !verdict.NeedsLog():
 		o.refuseForGood(a, ErrNoRetry)
 		return false
+	case a.TransactionalID == "" && o.parts.open[a.producer()] != nil && verdict != producers.Retry && !verdict.NeedsLog():
+		o.refuseForGood(a, ErrPlainInPart)
+		return false
 	case verdict == producers.Midstream && a.Repeated:
 		// Any partition may meet a producer in the middle of its sequences, as when its topic is made
 		// again. The batch before may also have gone astray, but then the client would not start from this one.

@@ -208,6 +208,20 @@ func TestAnotherTransactionalIDCannotJoinAPart(t *testing.T) {
 	s.wantEnd(owner, 1)
 }
 
+func TestAPlainBatchIsRefusedWhileItsProducerHasAPartOpen(t *testing.T) {
+	s := newStage(t)
+	owner := s.found()
+	s.wantOffset(owner.commit(0), 0)
+	owner.transact(0, 1)
+	enlist := owner.enlistLast()
+	s.wantError(owner.finish(owner.event(2)), ErrPlainInPart)
+	s.wantOffset(owner.finish(owner.event(0)), 0)
+	owner = s.successor()
+	s.wantError(owner.finish(owner.event(2)), ErrPlainInPart)
+	owner.tell(part.Abort, enlist)
+	s.wantOffset(owner.finish(owner.event(2)), 3)
+}
+
 func TestAnOutcomeClosesOnlyThePartThatItNames(t *testing.T) {
 	s := newStage(t)
 	owner := s.found()

@@ -56,6 +56,8 @@ var (
 	ErrOldProducerEpoch = errors.New("producer epoch is out of date")
 	// ErrPartClosed refuses a batch whose transaction has ended, or was refused by its shard. Its producer must abort.
 	ErrPartClosed = errors.New("the batch's transaction is not open")
+	// ErrPlainInPart refuses a batch that would outlive the abort of its producer's open transaction.
+	ErrPlainInPart = errors.New("the producer has a transaction open in this partition, and the batch is not transactional")
 	// ErrNoRetry answers an [Append.OnlyRetry] that has no original.
 	ErrNoRetry = errors.New("the batch has not been stored before")
 	// ErrOutOfRange refuses a read before a partition's start or after its end.
