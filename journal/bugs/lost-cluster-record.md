@@ -10,8 +10,10 @@ stopped any other, and was itself stopped when the copy was put back. The manual
 **Fix.** A bucket without the record is still the cluster's if `catalog/000000000000` has its mark. One with a record is if the id is the same, and the id follows from the mark.
 Forgiving a new secret alone would have left nodes that cannot link, so a node takes the record's secret for its next connections.
 
-**Tests.** `TestABucketThatHasLostOnlyTheClustersRecordIsNotTakenForEmptied`, `TestTheClustersRecordIsPutBackAfterANodeHasStartedWithoutIt`.
+The first version took a failed get of the mark for its absence, and an independent test stopped nodes with a few 500s. Only the store's answer counts now.
+
+**Tests.** `TestANodeOutlastsTheLossOfTheClustersRecordOnAFlakyStore`, `TestABucketThatHasLostOnlyTheClustersRecordIsNotTakenForEmptied`, `TestTheClustersRecordIsPutBackAfterANodeHasStartedWithoutIt`.
 
 **Cost.** A second get every 2 s while the record is missing.
 
-**What is left.** A node still stops if it cannot read the mark at that moment, or if its cluster is older than marks. It cannot then rule out an emptied bucket, in which it would lose what it acknowledges.
+**What is left.** A node still stops if its cluster is older than marks. It cannot then rule out an emptied bucket, in which it would lose what it acknowledges.

@@ -149,3 +149,14 @@ func TestTheClustersRecordIsPutBackAfterANodeHasStartedWithoutIt(t *testing.T) {
 		addNode()
 	})
 }
+
+func TestANodeOutlastsTheLossOfTheClustersRecordOnAFlakyStore(t *testing.T) {
+	virtual.Run(t, func(t *testing.T, c *virtual.Cluster) {
+		n := c.Start(1)[0]
+		if err := c.Store.Objects.Delete(t.Context(), []string{format.ClusterKey}); err != nil {
+			t.Fatal(err)
+		}
+		virtual.For(2*time.Minute, c.Store.Fault(virtual.Flaky(0.3)))
+		n.AwaitReady()
+	})
+}

@@ -32,12 +32,12 @@ func (w *Watch) WatchBucket(ctx context.Context) {
 func (w *Watch) holdsCluster(ctx context.Context) (record format.Cluster, holds, known bool) {
 	result := store.Do(ctx, w.Store, store.Request{Op: store.Get, Class: store.Live, Key: format.ClusterKey})
 	if result.Absent() {
-		if holds = w.Store.ShowsMark(ctx); holds {
+		if holds, known = w.Store.ShowsMark(ctx); holds {
 			w.complaints.Do(func() {
 				w.Logger.Error("the cluster's record is missing from the bucket: put a copy back", "key", format.ClusterKey)
 			})
 		}
-		return format.Cluster{}, holds, true
+		return format.Cluster{}, holds, known
 	}
 	record, err := store.Decode(result, format.DecodeCluster)
 	if err != nil {

@@ -6,6 +6,7 @@ import (
 	"regexp"
 
 	"driftlog/internal/format"
+	"driftlog/internal/sleep"
 	"driftlog/internal/store"
 )
 
@@ -15,16 +16,20 @@ func (d *Driver) UseMark(mark format.Mark, passedOver func(key string)) {
 	d.marked.Store(&markedBucket{d.bucket, mark, passedOver})
 }
 
-// ShowsMark makes one attempt, and reports whether that has found the driver's mark at [format.MarkKey], which no request can name once there is a mark.
-func (d *Driver) ShowsMark(ctx context.Context) bool {
+// ShowsMark reports whether the driver's mark is at [format.MarkKey], which no request can name once there is a mark. It gives up if the store does not soon say.
+func (d *Driver) ShowsMark(ctx context.Context) (shown, known bool) {
 	marked := d.marked.Load()
 	if marked == nil || marked.mark == "" {
-		return false
+		return false, true
 	}
 	ctx, cancel := context.WithTimeout(ctx, store.GiveUp.At(d.Health().Latency))
 	defer cancel()
-	object, err := d.bucket.Get(ctx, format.MarkKey, store.Range{})
-	return err == nil && format.MarkIn(object) == marked.mark
+	for more := true; more; more = sleep.For(ctx, MaxBackoff) {
+		if object, err := d.bucket.Get(ctx, format.MarkKey, store.Range{}); store.Decisive(err) {
+			return format.MarkIn(object) == marked.mark, true
+		}
+	}
+	return false, false
 }
 
 func (d *Driver) objects() store.Bucket {
