@@ -27,6 +27,8 @@ type Conn struct {
 	*tls.Conn
 	wire    *wire
 	writing sync.Mutex
+	// peeked is what AwaitInput has read, until Read takes it.
+	peeked []byte
 }
 
 // Client is like [tls.Client].
@@ -75,6 +77,22 @@ func (c *Conn) ReadFrom(r io.Reader) (int64, error) {
 
 // Close leaves out TLS's farewell, which would wait for a peer that has stopped reading.
 func (c *Conn) Close() error { return c.wire.Close() }
+
+// AwaitInput returns nil once the other end has sent something, which is left for Read.
+func (c *Conn) AwaitInput() error {
+	first := make([]byte, 1)
+	n, err := io.ReadFull(c, first)
+	c.peeked = first[:n]
+	return err
+}
+
+func (c *Conn) Read(p []byte) (int, error) {
+	if n := copy(p, c.peeked); n > 0 {
+		c.peeked = nil
+		return n, nil
+	}
+	return c.Conn.Read(p)
+}
 
 // A wire is the connection below TLS. A reader may write to it too, to answer a change of keys.
 type wire struct {

@@ -9,7 +9,10 @@ If the copy's heartbeats were refreshed after that node had taken the copy's lan
 
 **Fix.** Package `vetting`: no connection carries anything until the two nodes have shown that they use one bucket. [The design](../one-bucket.md) has the options, the wrong guesses and the costs.
 
-**Tests.** `TestANodeOnACopyOfTheBucketHasNoDealingsWithTheLiveCluster`, for a fresh copy, one that is refreshed every 20 ms, and one whose heartbeats are copied back.
+**A hole in the first fix,** which an independent test found: any caller whose heartbeat was in the bucket passed. Live nodes go on dialling a killed node's address, so a node on the copy
+that had this address passed them all, and then called them. A caller now counts only once it has said something, which it does only to the node that it meant.
+
+**Tests.** `TestUpgradeIsRehearsedOnACopyAtAKilledNodesAddress` is for that hole. `TestANodeOnACopyOfTheBucketHasNoDealingsWithTheLiveCluster`, for a fresh copy, one that is refreshed every 20 ms, and one whose heartbeats are copied back.
 `TestUpgradeIsRehearsedOnACopyOfALiveBucket` has an earlier build on either side. These guard what the fix could have broken:
 `TestLinksAreMadeAgainWhileTheStoreIsAway`, `TestANewNodeTakesNoWorkWhileItsPeersAreSlowToBeVetted` and `TestSitesThatPassObjectsToEachOtherLateAreFoundUnsafe`.
 

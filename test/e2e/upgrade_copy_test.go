@@ -21,17 +21,7 @@ func TestUpgradeIsRehearsedOnACopyOfALiveBucket(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			ctx, original, copied := begin(t), t.TempDir(), t.TempDir()
 			cluster := startCluster(ctx, t, localcluster.Config{Nodes: 1, StoreURL: "file://" + original, Node: localcluster.Options{Binary: builds[0]}})
-			from, err := file.Open(original)
-			must(t, err)
-			to, err := file.Open(copied)
-			must(t, err)
-			objects, err := from.List(ctx, "", "", math.MaxInt32)
-			must(t, err)
-			for _, object := range objects {
-				if body, err := from.Get(ctx, object.Key, store.Range{}); !errors.Is(err, store.ErrNotFound) {
-					must(t, errors.Join(err, to.Put(ctx, object.Key, [][]byte{body})))
-				}
-			}
+			copyFolder(t, original, copied)
 			drill, err := cluster.NewNode()
 			must(t, err)
 			drill.Binary, drill.Flags = builds[1], []string{"--store", "file://" + copied}
@@ -42,5 +32,34 @@ func TestUpgradeIsRehearsedOnACopyOfALiveBucket(t *testing.T) {
 				}
 			}
 		})
+	}
+}
+
+// Live nodes go on dialling a killed node's address. Those calls are not meant for the node that has it now.
+func TestUpgradeIsRehearsedOnACopyAtAKilledNodesAddress(t *testing.T) {
+	ctx, original, copied := begin(t), t.TempDir(), t.TempDir()
+	cluster := startCluster(ctx, t, localcluster.Config{Nodes: 2, StoreURL: "file://" + original, Node: localcluster.Options{Binary: earlierBuild(t, "OLD_DRIFTLOG")}})
+	copyFolder(t, original, copied)
+	drill := cluster.Nodes()[1]
+	drill.Kill()
+	drill.Binary, drill.Flags = binary, []string{"--store", "file://" + copied}
+	must(t, drill.Restart(ctx))
+	if !strings.Contains(page(ctx, drill, "/metrics"), "\ndriftlog_members 1\n") {
+		t.Errorf("the node on the copy is not alone, or has stopped: %s", page(ctx, drill, "/readyz"))
+	}
+}
+
+func copyFolder(t *testing.T, original, copied string) {
+	ctx := t.Context()
+	from, err := file.Open(original)
+	must(t, err)
+	to, err := file.Open(copied)
+	must(t, err)
+	objects, err := from.List(ctx, "", "", math.MaxInt32)
+	must(t, err)
+	for _, object := range objects {
+		if body, err := from.Get(ctx, object.Key, store.Range{}); !errors.Is(err, store.ErrNotFound) {
+			must(t, errors.Join(err, to.Put(ctx, object.Key, [][]byte{body})))
+		}
 	}
 }

@@ -51,7 +51,7 @@ func TestAQuestionHasNoEffectIfEitherEndIsPausedDuringItsHandshake(t *testing.T)
 		newest := func() format.Version { return format.Newest }
 		callee, _ := New(Config{
 			MayCall:   func(context.Context, *format.Statement) error { return nil },
-			MayAnswer: func(context.Context, format.NodeID) error { return nil },
+			MayAnswer: func(context.Context, format.NodeID, func() error) error { return nil },
 			Self:      1, Dial: new(net.Dialer).DialContext, WriteVersion: newest, Pauses: watchOf("callee"), Services: map[Service]Handler{
 				Report: Answer(func(ctx context.Context, _ struct{}) (acted bool, err error) {
 					return pause.PermitOf(ctx).Check() == nil, nil
@@ -61,7 +61,7 @@ func TestAQuestionHasNoEffectIfEitherEndIsPausedDuringItsHandshake(t *testing.T)
 
 		caller, _ := New(Config{
 			MayCall:   func(context.Context, *format.Statement) error { return nil },
-			MayAnswer: func(context.Context, format.NodeID) error { return nil },
+			MayAnswer: func(context.Context, format.NodeID, func() error) error { return nil },
 			Self:      2, Dial: new(net.Dialer).DialContext, WriteVersion: newest})
 		acted := false
 		ctx := pause.With(t.Context(), watchOf("caller").Permit(time.Now()))

@@ -57,8 +57,9 @@ type Config struct {
 	WriteVersion func() format.Version
 	Services     map[Service]Handler
 	// MayCall and MayAnswer are asked about each connection but those of [Vetting], before it carries anything. They may wait.
+	// A caller may have dialled whoever had this address before. It then hangs up without a word, and awaitWord fails.
 	MayCall   func(context.Context, *format.Statement) error
-	MayAnswer func(ctx context.Context, caller format.NodeID) error
+	MayAnswer func(ctx context.Context, caller format.NodeID, awaitWord func() error) error
 	SentBytes prometheus.Counter
 	// Now is by the clock of the node's [links.Table].
 	Now func() time.Duration

@@ -11,6 +11,7 @@ import (
 	"strconv"
 	"strings"
 	"sync/atomic"
+	"time"
 
 	"driftlog/internal/format"
 	"driftlog/internal/timing"
@@ -106,7 +107,11 @@ func (m *Mesh) connect(ctx context.Context, peer *format.Statement, config *tls.
 // answer gives a caller to the service that it named, or else to the mesh.
 func (m *Mesh) answer(ctx context.Context, conn *tlsio.Conn, peer format.NodeID) {
 	service, _ := agreed(conn)
-	if service != Vetting && m.config.MayAnswer(ctx, peer) != nil {
+	awaitWord := func() error {
+		conn.SetReadDeadline(time.Now().Add(timing.PeerGone))
+		return errors.Join(conn.AwaitInput(), conn.SetReadDeadline(time.Time{}))
+	}
+	if service != Vetting && m.config.MayAnswer(ctx, peer, awaitWord) != nil {
 		return
 	}
 	handler := m.config.Services[service]

@@ -45,6 +45,7 @@ func (v *Vetter) Serve(ctx context.Context, peer format.NodeID, conn net.Conn) {
 // awaitCall is the trial of a build that swaps no nonces. A knock makes it list the heartbeats, and it calls whom it finds there.
 func (v *Vetter) awaitCall(ctx context.Context, peer *format.Statement) {
 	v.note(peer.ID, (*stranger).answered)
+	v.note(peer.ID, (*stranger).missed) // until it calls
 	if roster.Knock(ctx, v.config.Client) == nil && sleep.For(ctx, store.RetryLater+linkWait.At(v.config.Latency())) && v.check(peer.ID) != nil {
 		v.fail(peer.ID, peer.PeerAddress, errNotCalled)
 	}

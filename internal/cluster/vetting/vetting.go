@@ -5,7 +5,7 @@
 //
 //   - The two have each read a nonce that the other has just written. A caller begins with this.
 //   - The peer is reachable, so every link on the way to it has been vetted.
-//   - The peer calls, and its heartbeat is in this node's bucket. It has then vetted this node, or is of a build that swaps
+//   - The peer calls this very node, and its heartbeat is in this node's bucket. It has then vetted this node, or is of a build that swaps
 //     no nonces and has found this node's heartbeat in its own bucket. Such a peer is never called first.
 //
 // See journal/one-bucket.md.
@@ -158,9 +158,11 @@ func (v *Vetter) await(ctx context.Context, peer format.NodeID, hopeful func() b
 }
 
 // MayAnswer is [mesh.Config.MayAnswer]. Word that the caller is reachable may be just behind its call, and then the store is not needed.
-func (v *Vetter) MayAnswer(ctx context.Context, caller format.NodeID) error {
+func (v *Vetter) MayAnswer(ctx context.Context, caller format.NodeID, awaitWord func() error) error {
 	if v.check(caller) == nil {
 		return nil
+	} else if err := awaitWord(); err != nil {
+		return err
 	}
 	ctx, cancel := context.WithTimeout(ctx, store.GiveUp.At(v.config.Latency()))
 	defer cancel()
