@@ -33,7 +33,7 @@ func (n *Node) assembleTenants() {
 	})
 	n.courier = n.newCourier()
 	n.groups = group.NewCoordinator(n.shards, group.Config{
-		Topics: &n.topics, Behind: n.metadata.BehindItsLanes, StoreLatency: n.storeLatency, Deputy: n.deputy, Lists: n.listsShard, Send: n.courier.Send,
+		Topics: &n.topics, Behind: n.metadata.BehindItsLanes, StoreLatency: n.storeLatency, Deputy: n.deputy, Lists: n.listedShards, Send: n.courier.Send,
 	})
 	n.transactions = n.newTransactions()
 }
@@ -76,14 +76,4 @@ func (n *Node) chargeRequest(bytes int) (release func()) {
 		return server.Charge(bytes)
 	}
 	return nil
-}
-
-// listsShard reports whether a shard is in this node's ListGroups and ListTransactions. Clients add up all the
-// nodes' lists, and may be unable to ask an owner that has a deputy.
-func (n *Node) listsShard(shard format.Shard) bool {
-	view := n.cluster.View()
-	if named := view.Coordinator(shard); named != view.ShardOwner(shard) {
-		return named.ID == n.self.ID
-	}
-	return n.shards.IsOpen(shard)
 }
