@@ -21,6 +21,7 @@ import (
 func (r *rig) withSubject(subject string) *Session {
 	types := map[string]asn1.ObjectIdentifier{
 		"CN": {2, 5, 4, 3}, "O": {2, 5, 4, 10}, "OU": {2, 5, 4, 11}, "DC": {0, 9, 2342, 19200300, 100, 1, 25}, "emailAddress": {1, 2, 840, 113549, 1, 9, 1},
+		"jurisdictionC": {1, 3, 6, 1, 4, 1, 311, 60, 2, 1, 3},
 	}
 	var names pkix.RDNSequence
 	for _, part := range slices.Backward(strings.Split(subject, ",")) {
@@ -64,6 +65,7 @@ func TestADenialHoldsInEverySpellingOfASubjectNewOrOld(t *testing.T) {
 		"CN=till,OU=a,OU=b":             {"CN=till,OU=b+OU=a"},
 		"CN=till,CN=shops":              {"CN=till"},
 		"CN=till,DC=kestrel,DC=example": nil,
+		"CN=till,jurisdictionC=GB":      {"CN=till,1.3.6.1.4.1.311.60.2.1.3=#13024742"},
 		"emailAddress=a,CN=till":        {"1.2.840.113549.1.9.1=#130161,CN=till"},
 		"CN=é":                          {`CN=\C3\A9`},
 	} {
@@ -98,6 +100,10 @@ func TestADenialThatCouldMatchNobodyIsRefused(t *testing.T) {
 	for denial, taken := range map[[2]string]bool{
 		{"User:ann", "till.example"}: false, {"user:ann", "*"}: false, {"User:CN=till, O=Kestrel", "*"}: false, {"User:CN = till", "*"}: false,
 		{"User:/CN=till/O=Kestrel", "*"}: false, {"User:cn=till", "*"}: false,
+		{"User:subject=CN=till,O=Kestrel", "*"}: false, {`User:CN=till,O="Kestrel, Inc."`, "*"}: false, {"User:CN=till,O=Kestrel, Inc.", "*"}: false,
+		{"User:CN=till;O=Kestrel", "*"}: false, {"User:CN=till,", "*"}: false, {"User:CN=till ", "*"}: false, {"User:CN=till\r", "*"}: false, {`User:CN=till\`, "*"}: false,
+		{"User:2.5.4.3=till", "*"}: false, {"User:2.5.4.3=#130161", "*"}: false, {"User:CN=till,favouriteDrink=tea", "*"}: false, {"User:CN=é,emailAddress=a", "*"}: false,
+		{"User:SERIALNUMBER=1,CN=é", "*"}: true, {`User:CN=a\=b+UID=\#1`, "*"}: true, {"User:1.2.3=#0C016A,emailAddress=a", "*"}: true, {"User:1.2.3=#0c016a", "*"}: true,
 		{"User:bob", "*"}: true, {`User:CN=till,O=Kestrel\, Inc.`, "*"}: true, {`User:CN=a\, b=c`, "*"}: true,
 	} {
 		resp := newRig(t).ask(&kmsg.CreateACLsRequest{Creations: []kmsg.CreateACLsRequestCreation{{
