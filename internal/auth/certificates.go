@@ -1,11 +1,13 @@
 package auth
 
 import (
+	"bytes"
 	"context"
 	"crypto/tls"
 	"crypto/x509"
 	"fmt"
 	"log/slog"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -47,7 +49,7 @@ func (f CertificateFiles) load() (*tls.Config, error) {
 
 // LoadCAs reads a file of certificates to trust.
 func LoadCAs(file string) (*x509.CertPool, error) {
-	text, err := textio.ReadFile(file)
+	text, err := textio.ReadPEM(file)
 	pool := x509.NewCertPool()
 	if err == nil && !pool.AppendCertsFromPEM(text) {
 		err = fmt.Errorf("%s has no certificate in PEM", file)
@@ -84,9 +86,9 @@ func (c *Certificates) Follow(ctx context.Context, logger *slog.Logger) {
 		if failing = err != nil; failing {
 			continue
 		}
-		old, leaf := c.current.Swap(config), config.Certificates[0].Leaf
-		if !leaf.Equal(old.Certificates[0].Leaf) || !config.ClientCAs.Equal(old.ClientCAs) {
-			logger.Info("reloaded the TLS certificates", "subject", leaf.Subject.String(), "expires", leaf.NotAfter)
+		old, pair := c.current.Swap(config), config.Certificates[0]
+		if !slices.EqualFunc(pair.Certificate, old.Certificates[0].Certificate, bytes.Equal) || !config.ClientCAs.Equal(old.ClientCAs) {
+			logger.Info("reloaded the TLS certificates", "subject", pair.Leaf.Subject.String(), "expires", pair.Leaf.NotAfter, "chain", len(pair.Certificate))
 		}
 	}
 }

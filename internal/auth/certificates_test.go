@@ -1,9 +1,13 @@
 package auth
 
 import (
+	"bytes"
 	"crypto/tls"
 	"io"
 	"net"
+	"os"
+	"path/filepath"
+	"slices"
 	"testing"
 
 	"driftlog/internal/auth/localca"
@@ -59,6 +63,29 @@ func TestATLSSessionIsResumedOnlyWhileItsClientsCAIsTrusted(t *testing.T) {
 		certificates.current.Store(distrusting)
 		if name, _ := visit(); name != "" {
 			t.Errorf("%s: %s got in once its CA was no longer trusted", tls.VersionName(version), name)
+		}
+	}
+}
+
+func TestAFileThatIsCutShortAfterItsFirstCertificateIsRefused(t *testing.T) {
+	ca, err := localca.New(t.TempDir())
+	if err != nil {
+		t.Fatal(err)
+	}
+	node, err := ca.Issue("node")
+	if err != nil {
+		t.Fatal(err)
+	}
+	first, _ := os.ReadFile(node.File)
+	second, _ := os.ReadFile(ca.File)
+	second = bytes.TrimSpace(second)
+	file := filepath.Join(t.TempDir(), "chain.pem")
+	for _, kept := range []int{1, 8, 30, len(second) / 2, len(second) - 1, len(second)} {
+		os.WriteFile(file, slices.Concat(first, []byte("\n--- its issuer ---\n# -----BEGIN of a comment\n"), second[:kept]), 0o600)
+		for _, files := range []CertificateFiles{{file, node.File, ca.File}, {node.File, node.File, file}} {
+			if _, err := files.load(); (err == nil) != (kept == len(second)) {
+				t.Errorf("with %d bytes of %d, %+v gives %v", kept, len(second), files, err)
+			}
 		}
 	}
 }

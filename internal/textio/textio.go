@@ -43,7 +43,7 @@ func ReadFile(name string) ([]byte, error) {
 
 // LoadKeyPair reads a certificate and its key from PEM files, which may be the same file.
 func LoadKeyPair(certFile, keyFile string) (tls.Certificate, error) {
-	cert, err := ReadFile(certFile)
+	cert, err := ReadPEM(certFile)
 	if err != nil {
 		return tls.Certificate{}, err
 	}
