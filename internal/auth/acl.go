@@ -104,12 +104,10 @@ func covers(acl format.ACL, name string) bool {
 // operations is what some ACL allows and none denies.
 func (p *Policy) operations(who identity, r Resource) Operations {
 	var allowed, denied Operations
-	for acl := range p.aclsOf(who, r.Type) {
-		switch {
-		case !covers(acl, r.Name):
-		case acl.Permission == deny:
+	for acl := range p.aclsOn(who, r) {
+		if acl.Permission == deny {
 			denied |= operationsOf(acl)
-		default:
+		} else {
 			allowed |= operationsOf(acl)
 		}
 	}

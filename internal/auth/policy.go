@@ -105,24 +105,66 @@ func (p *Policy) credentialsOf(user string) (found []format.Credential) {
 
 // aclsOf yields those that bear on a client and a type of resource, and looks at no other principal's.
 func (p *Policy) aclsOf(who identity, resource ResourceType) iter.Seq[format.ACL] {
+	return p.bearingOn(who, func(principal string, visit func(format.ACL)) {
+		p.acls.Ascend(format.ACL{Principal: principal, Resource: resource}, func(acl format.ACL) (more bool) {
+			if more = acl.Principal == principal && acl.Resource == resource; more {
+				visit(acl)
+			}
+			return more
+		})
+	})
+}
+
+// aclsOn yields those that bear on a client and one resource, and looks at none for other names.
+func (p *Policy) aclsOn(who identity, r Resource) iter.Seq[format.ACL] {
+	return p.bearingOn(who, func(principal string, visit func(format.ACL)) {
+		for _, name := range []string{r.Name, Wildcard} {
+			p.visitNamed(format.ACL{Principal: principal, Resource: r.Type, Pattern: literal, Name: name}, visit)
+		}
+		// Any shorter prefix that has ACLs sorts no later than the name before this one, and so begins that too.
+		for prefix := r.Name; prefix != ""; {
+			before, shared := p.visitNamed(format.ACL{Principal: principal, Resource: r.Type, Pattern: prefixed, Name: prefix}, visit), 0
+			for shared < len(before) && before[shared] == prefix[shared] {
+				shared++
+			}
+			prefix = prefix[:shared]
+		}
+	})
+}
+
+// visitNamed visits the ACLs with one's principal, type, pattern and name. It returns the name before that, if any has the other three.
+func (p *Policy) visitNamed(like format.ACL, visit func(format.ACL)) (before string) {
+	past := like
+	past.Name += "\x00"
+	p.acls.Descend(past, func(acl format.ACL) bool {
+		switch {
+		case acl.Principal != like.Principal || acl.Resource != like.Resource || acl.Pattern != like.Pattern:
+			return false
+		case acl.Name != like.Name:
+			before = acl.Name
+			return false
+		}
+		visit(acl)
+		return true
+	})
+	return before
+}
+
+// bearingOn yields what a search finds for each of a client's principals, if it holds for that client.
+func (p *Policy) bearingOn(who identity, search func(principal string, visit func(format.ACL))) iter.Seq[format.ACL] {
 	return func(yield func(format.ACL) bool) {
-		wanted := true
-		scan := func(principal string, onlyDenials bool) {
-			p.acls.Ascend(format.ACL{Principal: principal, Resource: resource}, func(acl format.ACL) bool {
-				if !wanted || acl.Principal != principal || acl.Resource != resource {
-					return false
-				}
-				if coversHost(acl.Host, who.host) && (acl.Permission == deny || !onlyDenials) {
-					wanted = yield(acl)
-				}
-				return wanted
-			})
+		wanted, onlyDenials := true, false
+		visit := func(acl format.ACL) {
+			if wanted && coversHost(acl.Host, who.host) && (acl.Permission == deny || !onlyDenials) {
+				wanted = yield(acl)
+			}
 		}
 		for _, principal := range who.grantees(p) {
-			scan(principal, false)
+			search(principal, visit)
 		}
-		if scan(everyUser, false); who.former != "" {
-			scan(who.former, true)
+		search(everyUser, visit)
+		if onlyDenials = true; who.former != "" {
+			search(who.former, visit)
 		}
 	}
 }

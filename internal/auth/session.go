@@ -6,6 +6,7 @@ import (
 	"strings"
 	"sync"
 	"time"
+	"weak"
 
 	"github.com/twmb/franz-go/pkg/kmsg"
 
@@ -63,6 +64,15 @@ func (g *Guard) Vouched(principal, host string) *Session {
 // Allows reports whether the newest policy lets the client do this.
 func (s *Session) Allows(op Operation, r Resource) bool {
 	return s == Unrestricted || s.operations(r).Has(op)
+}
+
+// Rights returns a value that can be compared. Two are equal only if their sessions were then allowed the same.
+func (s *Session) Rights() any {
+	if s == nil || s == Unrestricted {
+		return s
+	}
+	principal, host := s.Identity()
+	return [...]any{weak.Make(s.guard.config.Policy()), principal, host, s.Ended(time.Time{})}
 }
 
 // allowedBy judges by a policy that the node may not have yet.

@@ -26,6 +26,8 @@ type ConsumerHeartbeatRequest struct {
 	Client Client
 	// MaySee limits the topics that a pattern matches, unless it is nil. The owner sets it from the caller's ACLs.
 	MaySee func(topic string) bool `cbor:"-"`
+	// Sight is equal in two requests only if their MaySee agree, unless it is nil.
+	Sight any `cbor:"-"`
 	// SlowToSettle asks that the member keep new partitions for a while: see settling.go.
 	SlowToSettle bool
 	// AwaitsCommits says that such a member may be asking for its commits, or be about to.
@@ -181,8 +183,7 @@ func (c *consumer) heartbeat(member *consumerMember, r ConsumerHeartbeatRequest,
 		member.informed, member.settledAt = false, c.machine.now+settlingTime
 		c.giveBack(member)
 	}
-	sameSight := member.pattern == "" || !c.tooCostly(member.subscription) && member.subscription.equal(c.screen(member.subscription, r.MaySee))
-	if r.routine() && sameSight && r.From.Generation == member.epoch && member.informed && c.reconciled(member) {
+	if r.routine() && c.seesAsBefore(member, r) && r.From.Generation == member.epoch && member.informed && c.reconciled(member) {
 		c.machine.state.ReplySoftly(shard.Reply{Ticket: ticket, Answer: Standing{Member: member.id, Epoch: member.epoch}})
 		return nil
 	}
@@ -281,7 +282,7 @@ func (c *consumer) update(member *consumerMember, r ConsumerHeartbeatRequest) (e
 	if c.tooCostly(updated.subscription) {
 		return kerr.InvalidRegularExpression
 	}
-	updated.subscription = c.screen(updated.subscription, r.MaySee)
+	updated.subscription = c.screen(updated.subscription, r)
 	assigning := 0
 	if c.empty() {
 		assigning = c.bytesToAssign(updated.subscription) // a first member is better refused than left with nothing to read

@@ -19,6 +19,15 @@ type subscription struct {
 	// member could describe at its last heartbeat.
 	screened bool
 	visible  []string
+	// screenedFor is not stored.
+	screenedFor screening
+}
+
+// A screening is all that the visible names depend on.
+type screening struct {
+	pattern     string
+	newestTopic format.TopicID
+	sight       any
 }
 
 func (s subscription) equal(t subscription) bool {
@@ -29,7 +38,7 @@ func (s subscription) equal(t subscription) bool {
 func (s subscription) updatedBy(r ConsumerHeartbeatRequest) (subscription, error) {
 	s.assignor = cmp.Or(r.Assignor, s.assignor)
 	if r.Topics != nil {
-		s.names = sortedSet(r.Topics)
+		s.names = slices.Clone(sortedSet(r.Topics)) // without the room of repeats, which is not charged
 	}
 	size := 0
 	for _, name := range s.names {
@@ -60,11 +69,28 @@ func (c *consumer) topicNames(s subscription) []string {
 }
 
 // screen narrows a pattern to what its member may see now.
-func (c *consumer) screen(s subscription, maySee func(topic string) bool) subscription {
-	if s.screened, s.visible = s.pattern != "" && maySee != nil, nil; s.screened {
-		s.visible = slices.DeleteFunc(sortedSet(c.matched(s.pattern).names), func(name string) bool { return !maySee(name) })
+func (c *consumer) screen(s subscription, r ConsumerHeartbeatRequest) subscription {
+	now := screening{s.pattern, c.matchedAt, r.Sight}
+	if r.Sight != nil && now == s.screenedFor {
+		return s
+	}
+	if s.screened, s.visible, s.screenedFor = s.pattern != "" && r.MaySee != nil, nil, now; s.screened {
+		s.visible = slices.Clone(slices.DeleteFunc(sortedSet(c.matched(s.pattern).names), func(name string) bool { return !r.MaySee(name) }))
 	}
 	return s
+}
+
+// seesAsBefore reports whether a member's pattern still covers the same topics.
+func (c *consumer) seesAsBefore(member *consumerMember, r ConsumerHeartbeatRequest) bool {
+	if member.pattern == "" {
+		return true
+	}
+	screened := c.screen(member.subscription, r)
+	if c.tooCostly(screened) || !screened.equal(member.subscription) {
+		return false
+	}
+	member.screenedFor = screened.screenedFor
+	return true
 }
 
 func (c *consumer) matched(pattern string) matching {

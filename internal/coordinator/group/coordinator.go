@@ -206,6 +206,7 @@ func askHere[Answer any](c *Coordinator, id format.Shard, request Request) shard
 	origin := c.origin
 	if beat, is := request.(ConsumerHeartbeatRequest); is && origin.Caller != auth.Unrestricted {
 		beat.MaySee = func(topic string) bool { return origin.Caller.Allows(auth.Describe, auth.Topic(topic)) }
+		beat.Sight = origin.Caller.Rights()
 		request = beat
 	}
 	if pend, is := request.(PendRequest); is {
