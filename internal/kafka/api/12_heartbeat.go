@@ -46,9 +46,10 @@ func (s *Server) heartbeat(c *call, req *kmsg.HeartbeatRequest) {
 // It is for questions that Kafka answers from memory, and we only after a round trip to the store.
 // Sarama asks them for one partition at a time, and its heartbeats wait in line behind them. With a
 // hundred partitions its session would end before it had begun to read, again and again.
+// Other clients stop their heartbeats on purpose when their application stops polling, and may go on asking.
 func asHeartbeat(h handler) handler {
 	return handler{cost: h.cost, start: func(s *Server, c *call, body []byte) error {
-		if last := c.conn.lastHeartbeat.Load(); last != nil && s.now()-last.at < maxHeartbeatDelay {
+		if last := c.conn.lastHeartbeat.Load(); last != nil && s.now()-last.at < maxHeartbeatDelay && c.conn.client.MayHoldUpHeartbeat() {
 			// The member gets any news from its next real one.
 			ifAllowed(c.caller(), auth.Read, last.request.Group, c.groups().Heartbeat, last.request)
 		}

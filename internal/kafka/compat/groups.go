@@ -10,6 +10,8 @@ import (
 type memberState struct {
 	// member says that it has taken part in a group, and ownEpochs that it has committed a leader epoch.
 	member, ownEpochs atomic.Bool
+	// asksAtOnce says that it is not Sarama, which either names itself or sends no ApiVersions.
+	asksAtOnce atomic.Bool
 	// fragility is its part in [Registry.HasFragileMembers].
 	fragility     atomic.Int32
 	offsetFetches offsetFetches
@@ -27,6 +29,11 @@ func (c *Conn) NoteMember() (first bool) { return !c.member.Swap(true) }
 
 // IsMember reports whether the connection has had such a request.
 func (c *Conn) IsMember() bool { return c.member.Load() }
+
+// MayHoldUpHeartbeat reports whether a heartbeat may be waiting behind the request at hand, in the client or on the connection.
+func (c *Conn) MayHoldUpHeartbeat() bool {
+	return !c.asksAtOnce.Load() || c.socket.Followed() || c.socket.Unread()
+}
 
 // NoteCommittedEpoch is for a commit that has a leader epoch.
 func (c *Conn) NoteCommittedEpoch() { c.ownEpochs.Store(true) }
