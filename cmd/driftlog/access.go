@@ -49,8 +49,17 @@ func (f *accessFlags) sendToNode(ctx context.Context, req kmsg.Request) (kmsg.Re
 		return nil, err
 	}
 	defer client.Close()
-	return client.Request(ctx, req)
+	resp, err := client.Request(ctx, req)
+	if err != nil {
+		return nil, unknownOutcome{err}
+	}
+	return resp, nil
 }
+
+// An unknownOutcome is the error of a request that may have taken effect.
+type unknownOutcome struct{ error }
+
+func (u unknownOutcome) Unwrap() error { return u.error }
 
 func (f *accessFlags) applyToStore(ctx context.Context, req kmsg.Request) (kmsg.Response, error) {
 	catalog, err := f.bucket.openCatalog(ctx, useOf(req))
@@ -77,8 +86,12 @@ func useOf(req kmsg.Request) bucketUse {
 
 // errorOf prefers the cluster's own words.
 func errorOf(code int16, message *string) error {
-	if code == 0 || message == nil {
-		return kerr.ErrorForCode(code)
+	err := kerr.ErrorForCode(code)
+	if err != nil && message != nil {
+		err = fmt.Errorf("%s (%s)", *message, kerr.TypedErrorForCode(code).Message)
 	}
-	return fmt.Errorf("%s (%s)", *message, kerr.TypedErrorForCode(code).Message)
+	if code == kerr.RequestTimedOut.Code {
+		return unknownOutcome{err}
+	}
+	return err
 }

@@ -49,14 +49,26 @@ func userSetCommand(f *accessFlags) *cobra.Command {
 			err = f.alterUser(cmd.Context(), req)
 		}
 		switch {
+		case !*fromInput:
+			return f.reportMadeUp(user, password, err)
 		case err != nil:
 			return fmt.Errorf("user %q: %w", user, err)
-		case *fromInput:
-			return f.Done(map[string]any{"user": user}, "Set the password of %s.", user)
 		}
-		return f.Done(map[string]any{"user": user, "password": password}, "The password of %s, which is not shown again: %s", user, password)
+		return f.Done(map[string]any{"user": user}, "Set the password of %s.", user)
 	}
 	return cmd
+}
+
+// reportMadeUp shows a password unless it is certain not to have been set, since nobody else has it.
+func (f *accessFlags) reportMadeUp(user, password string, outcome error) error {
+	if outcome == nil {
+		return f.Done(map[string]any{"user": user, "password": password}, "The password of %s, which is not shown again: %s", user, password)
+	}
+	if errors.As(outcome, new(unknownOutcome)) {
+		outcome = errors.Join(outcome, f.Done(map[string]any{"user": user, "unconfirmed_password": password},
+			"The change was not confirmed. If it was made, the password of %s is now: %s", user, password))
+	}
+	return fmt.Errorf("user %q: %w", user, outcome)
 }
 
 func (f *accessFlags) alterUser(ctx context.Context, req *kmsg.AlterUserSCRAMCredentialsRequest) error {

@@ -103,6 +103,17 @@ func (s *Session) Ended(now time.Time) bool {
 	return !s.catchUp() || s.credentials == nil && now.After(s.expires)
 }
 
+// IsAlteredBy reports whether the client may, by a request of its own, replace or delete the password that it has logged in with.
+func (s *Session) IsAlteredBy(req kmsg.Request) bool {
+	alter, alters := req.(*kmsg.AlterUserSCRAMCredentialsRequest)
+	if !alters || !s.Allows(Alter, Cluster) || s.credentials == nil {
+		return false
+	}
+	user := s.credentials[0].User
+	return slices.ContainsFunc(alter.Upsertions, func(u kmsg.AlterUserSCRAMCredentialsRequestUpsertion) bool { return u.Name == user }) ||
+		slices.ContainsFunc(alter.Deletions, func(d kmsg.AlterUserSCRAMCredentialsRequestDeletion) bool { return d.Name == user })
+}
+
 // HasLostRights reports whether the client may now be denied something that an earlier policy allowed it.
 func (s *Session) HasLostRights(earlier *Policy) bool {
 	if s == nil || s == Unrestricted {

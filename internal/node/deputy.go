@@ -33,7 +33,7 @@ func (n *Node) assembleTenants() {
 	})
 	n.courier = n.newCourier()
 	n.groups = group.NewCoordinator(n.shards, group.Config{
-		Topics: &n.topics, Behind: n.metadata.BehindItsLanes, StoreLatency: n.storeLatency, Deputy: n.deputy, Lists: n.listedShards, Send: n.courier.Send,
+		Topics: &n.topics, Behind: n.metadata.BehindItsLanes, StoreLatency: n.storeLatency, Deputy: n.deputy, Lists: n.newLister().pick, Send: n.courier.Send,
 	})
 	n.transactions = n.newTransactions()
 }

@@ -5,45 +5,114 @@ import (
 	"errors"
 	"maps"
 	"slices"
+	"sync"
+	"time"
 
 	"driftlog/internal/cluster/routing"
 	"driftlog/internal/format"
 )
 
+const (
+	// listingWait outlasts a planned change of owner, and is short of the request timeout that clients are advised to use.
+	listingWait = 700 * time.Millisecond
+	// refusalLife is twice the longest that a stock client waits before it asks again.
+	refusalLife = 10 * time.Second
+)
+
 var errShardUnlisted = errors.New("some shard has no coordinator that clients would ask")
 
-// listedShards are those in this node's ListGroups and ListTransactions: the ones for which FindCoordinator names it.
+// A lister picks the shards for this node's ListGroups, or for its ListTransactions: those for which FindCoordinator names it.
 //
-// A client adds up the lists of all brokers, and asks again only those that failed. So a node must not
-// answer unless each other shard's owner is alive just now, or nobody might list that shard.
-func (n *Node) listedShards(ctx context.Context) ([]format.Shard, error) {
-	own, elsewhere, err := splitListing(n.cluster.View())
-	if err != nil {
-		return nil, err
-	}
-	if err := n.groups.Reach(ctx, slices.Sorted(maps.Values(elsewhere))); err != nil {
-		return nil, err
-	}
-	if still, stillElsewhere, err := splitListing(n.cluster.View()); err != nil || !slices.Equal(still, own) || !maps.Equal(stillElsewhere, elsewhere) {
-		return nil, errShardUnlisted
-	}
-	return own, nil
+// A client adds up the lists of the brokers that it knew when it began, and asks again only those that failed. So a node refuses unless
+// every shard has a living owner, and a coordinator among those brokers. A client that asks again also gets the shards that have
+// changed coordinator meanwhile, since it may not ask the new one. See journal/bugs/partial-listings.md.
+type lister struct {
+	node *Node
+
+	mu      sync.Mutex
+	refused map[any]refusal // by connection
+	sweptAt time.Time
 }
 
-// splitListing returns the shards that this node lists, and one of the others for each of their owners.
-func splitListing(view *routing.View) (own []format.Shard, elsewhere map[format.NodeID]format.Shard, _ error) {
-	elsewhere = map[format.NodeID]format.Shard{}
+// coordinators has the zero id for a shard that clients would find at no broker.
+type coordinators [format.Shards]format.NodeID
+
+type refusal struct {
+	began  coordinators
+	lastAt time.Time
+}
+
+func (n *Node) newLister() *lister { return &lister{node: n, refused: map[any]refusal{}} }
+
+// pick is a [shard.Lister].
+func (l *lister) pick(ctx context.Context, connection any, list func([]format.Shard) error) error {
+	arrival := l.node.cluster.View()
+	began, repeated := l.recall(connection)
+	if !repeated {
+		began = coordinatorsAmong(arrival.Brokers, arrival)
+	}
+	now, err := l.confirm(ctx, arrival.Brokers)
+	if err == nil {
+		var listed []format.Shard
+		for shard, id := range now {
+			if id == arrival.Self.ID || repeated && id != began[shard] {
+				listed = append(listed, format.Shard(shard))
+			}
+		}
+		err = list(listed)
+	}
+	if err != nil {
+		l.mu.Lock()
+		defer l.mu.Unlock()
+		l.refused[connection] = refusal{began, time.Now()}
+	}
+	return err
+}
+
+// confirm fails unless every shard has a coordinator among some brokers, and an owner that answers.
+func (l *lister) confirm(ctx context.Context, brokers []*format.Statement) (coordinators, error) {
+	cluster := l.node.cluster
+	brief, cancel := context.WithTimeout(ctx, listingWait)
+	defer cancel()
+	cluster.Await(brief, (*routing.View).Settled)
+
+	view := cluster.View()
+	named, oneOfEach := coordinatorsAmong(brokers, view), map[format.NodeID]format.Shard{}
 	for shard := range format.Shard(format.Shards) {
-		switch owner, named := view.ShardOwner(shard), view.Coordinator(shard); {
-		case owner == nil:
-			return nil, nil, errShardUnlisted
-		case named.ID == view.Self.ID:
-			own = append(own, shard)
-		case slices.ContainsFunc(view.Brokers, func(broker *format.Statement) bool { return broker.ID == named.ID }):
-			elsewhere[owner.ID] = shard
-		default:
-			return nil, nil, errShardUnlisted
+		if named[shard] == 0 {
+			return named, errShardUnlisted
+		}
+		oneOfEach[view.ShardOwner(shard).ID] = shard
+	}
+	err := l.node.groups.Reach(ctx, slices.Sorted(maps.Values(oneOfEach)))
+	if err == nil && coordinatorsAmong(brokers, cluster.View()) != named {
+		err = errShardUnlisted
+	}
+	return named, err
+}
+
+func coordinatorsAmong(brokers []*format.Statement, view *routing.View) (all coordinators) {
+	for shard := range format.Shard(format.Shards) {
+		if view.ShardOwner(shard) == nil {
+			continue
+		}
+		id := view.Coordinator(shard).ID
+		if id == view.Self.ID || slices.ContainsFunc(brokers, func(broker *format.Statement) bool { return broker.ID == id }) {
+			all[shard] = id
 		}
 	}
-	return own, elsewhere, nil
+	return all
+}
+
+// recall reports whether a request repeats one that was refused, and returns the coordinators as of the first of those.
+func (l *lister) recall(connection any) (began coordinators, repeated bool) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if now := time.Now(); now.Sub(l.sweptAt) >= time.Second {
+		l.sweptAt = now
+		maps.DeleteFunc(l.refused, func(_ any, r refusal) bool { return now.Sub(r.lastAt) > refusalLife })
+	}
+	last, repeated := l.refused[connection]
+	delete(l.refused, connection)
+	return last.began, repeated
 }

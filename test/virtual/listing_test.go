@@ -10,16 +10,19 @@ import (
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kadm"
+	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kgo"
+	"github.com/twmb/franz-go/pkg/kmsg"
 
+	"driftlog/test/known"
 	"driftlog/test/virtual"
 )
 
 const listedNames = 16
 
 // startListed has so many groups, and as many transactional ids.
-func startListed(t *testing.T, c *virtual.Cluster) {
-	c.Start(3)
+func startListed(t *testing.T, c *virtual.Cluster, options ...virtual.Option) {
+	c.Start(3, options...)
 	c.CreateTopic(orders, 1)
 	for i := range listedNames {
 		name := fmt.Sprint("name-", i)
@@ -79,4 +82,68 @@ func TestAListingThatBeginsDuringAFaultIsWholeOrFails(t *testing.T) {
 			})
 		})
 	}
+}
+
+// listAt repeats a request at one node, as clients do, until that is not refused.
+func listAt(t *testing.T, c *virtual.Cluster, broker *kgo.Broker, into map[string]bool) {
+	c.Await("a node's list", func() bool {
+		resp, err := kmsg.NewPtrListGroupsRequest().RequestWith(t.Context(), broker)
+		if err != nil || resp.ErrorCode != 0 {
+			return false
+		}
+		for _, g := range resp.Groups {
+			into[g.Group] = true
+		}
+		return true
+	})
+}
+
+// ownerAndOthers is for a cluster of one lane. It returns connections to the nodes that do not own that.
+func ownerAndOthers(t *testing.T, c *virtual.Cluster) (owner *virtual.Node, others []*kgo.Broker) {
+	owner = c.Owner(orders, 0)
+	for _, n := range c.Nodes() {
+		if n != owner {
+			others = append(others, c.Client(kgo.SeedBrokers(n.Address)).SeedBrokers()[0])
+		}
+	}
+	return owner, others
+}
+
+// The new coordinator may be a broker that the client does not know, or has had its answer from.
+func TestAListingThatIsRepeatedHasTheGroupsThatHaveMovedSinceItWasRefused(t *testing.T) {
+	virtual.Run(t, func(t *testing.T, c *virtual.Cluster) {
+		startListed(t, c, shapes["one-lane"])
+		owner, others := ownerAndOthers(t, c)
+		heal := c.Store.Fault(virtual.Outage)
+		owner.Kill()
+		time.Sleep(100 * time.Millisecond)
+		for _, broker := range others {
+			if resp, err := kmsg.NewPtrListGroupsRequest().RequestWith(t.Context(), broker); err != nil || resp.ErrorCode != kerr.CoordinatorLoadInProgress.Code {
+				t.Fatalf("with no owner, it got %+v, %v", resp, err)
+			}
+		}
+		heal()
+		for _, broker := range others {
+			listed := map[string]bool{}
+			if listAt(t, c, broker, listed); len(listed) != listedNames {
+				t.Errorf("it lists %d groups of %d", len(listed), listedNames)
+			}
+		}
+	})
+}
+
+func TestAListingHasTheGroupsThatMoveBetweenTwoNodesAnswers(t *testing.T) {
+	virtual.Run(t, func(t *testing.T, c *virtual.Cluster) {
+		startListed(t, c, shapes["one-lane"])
+		owner, others := ownerAndOthers(t, c)
+		listed := map[string]bool{}
+		for _, broker := range others {
+			listAt(t, c, broker, listed)
+		}
+		owner.Kill()
+		time.Sleep(5 * time.Second)
+		if listAt(t, c, c.Client(kgo.SeedBrokers(owner.Restart().AwaitReady().Address)).SeedBrokers()[0], listed); len(listed) < listedNames {
+			known.Shows(t, "moved-while-listed", "the three lists have %d groups of %d", len(listed), listedNames)
+		}
+	})
 }

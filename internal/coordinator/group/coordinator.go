@@ -34,8 +34,8 @@ type Config struct {
 	Seed func() [32]byte
 	// Deputy takes requests to other nodes' shards. Without one, they get NOT_COORDINATOR.
 	Deputy *deputy.Router
-	// Lists says which shards are in [Coordinator.List], or fails if the nodes' lists would not add up to all. The default is those that are open.
-	Lists func(context.Context) ([]format.Shard, error)
+	// Lists says which shards are in [Coordinator.List]. The default is those that are open.
+	Lists shard.Lister
 	// Send takes a message for a transaction's shard. It is called in a shard's turn, and must only queue it.
 	Send func(part.Message)
 	// Now is the clock of [part.Connection]. The default is the node's.
@@ -62,7 +62,7 @@ func NewCoordinator(host *shard.Host, config Config) *Coordinator {
 		config.StoreLatency = func() time.Duration { return 0 }
 	}
 	if config.Lists == nil {
-		config.Lists = host.OpenShards
+		config.Lists = host.ListOpen
 	}
 	if config.Send == nil {
 		config.Send = func(part.Message) {}
@@ -152,43 +152,25 @@ func (c *Coordinator) Hear(id format.Shard, messages ...part.Message) {
 }
 
 // List returns the groups of the shards that this node lists, by name.
-func (c *Coordinator) List(ctx context.Context) ([]Listing, error) {
-	ids, err := c.config.Lists(ctx)
-	if err != nil {
-		return nil, err
-	}
-	var asked []shard.Pending[[]Listing]
-	for _, id := range ids {
-		asked = append(asked, askShard[[]Listing](c, id, ListRequest{}))
-	}
-	var all []Listing
-	for _, pending := range asked {
-		listings, err := pending.Wait(ctx)
-		if err != nil {
-			return nil, err
-		}
-		all = append(all, listings...)
-	}
+func (c *Coordinator) List(ctx context.Context) (all []Listing, err error) {
+	err = c.config.Lists(ctx, c.origin.Gone, func(ids []format.Shard) error {
+		lists, err := shard.AskEach(ctx, ids, func(id format.Shard) shard.Pending[[]Listing] { return askShard[[]Listing](c, id, ListRequest{}) })
+		all = slices.Concat(lists...)
+		return err
+	})
 	slices.SortFunc(all, func(a, b Listing) int { return cmp.Compare(a.Group, b.Group) })
-	return all, nil
+	return all, err
 }
 
 // Reach returns once the owners of some shards have answered, from memory. A node that passes nothing on asks none.
 func (c *Coordinator) Reach(ctx context.Context, ids []format.Shard) error {
 	origin := &deputy.Origin{Caller: auth.Unrestricted}
 	defer origin.Close()
-	var asked []shard.Pending[struct{}]
-	for _, id := range ids {
-		if c.config.Deputy.Takes(id) {
-			asked = append(asked, askShard[struct{}](c.For(origin), id, AskingRequest{})) // which changes nothing, and earlier builds know
-		}
-	}
-	for _, pending := range asked {
-		if _, err := pending.Wait(ctx); err != nil {
-			return err
-		}
-	}
-	return nil
+	passed := slices.DeleteFunc(slices.Clone(ids), func(id format.Shard) bool { return !c.config.Deputy.Takes(id) })
+	_, err := shard.AskEach(ctx, passed, func(id format.Shard) shard.Pending[struct{}] {
+		return askShard[struct{}](c.For(origin), id, AskingRequest{}) // which changes nothing, and earlier builds know
+	})
+	return err
 }
 
 func ask[Answer any](c *Coordinator, group string, request Request) shard.Pending[Answer] {

@@ -144,16 +144,6 @@ func (h *Host) IsOpen(id format.Shard) bool {
 	return s != nil && s.isOpen()
 }
 
-// OpenShards are those that are served just now. It never fails.
-func (h *Host) OpenShards(context.Context) (open []format.Shard, _ error) {
-	for id := range format.Shard(format.Shards) {
-		if h.IsOpen(id) {
-			open = append(open, id)
-		}
-	}
-	return open, nil
-}
-
 // Close stops serving a shard. Every request that waits on it gets NOT_COORDINATOR.
 func (h *Host) Close(id format.Shard) { h.replace(id, nil) }
 

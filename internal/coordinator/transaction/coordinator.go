@@ -29,8 +29,8 @@ type Config struct {
 	Now  func() time.Time
 	// Deputy takes requests to other nodes' shards. Without one, they get NOT_COORDINATOR.
 	Deputy *deputy.Router
-	// Lists says which shards are in [Coordinator.List], or fails if the nodes' lists would not add up to all. The default is those that are open.
-	Lists func(context.Context) ([]format.Shard, error)
+	// Lists says which shards are in [Coordinator.List]. The default is those that are open.
+	Lists shard.Lister
 }
 
 // A Coordinator serves every transactional id: from its shard if that is open on this node, and otherwise as
@@ -59,7 +59,7 @@ func NewCoordinator(host *shard.Host, config Config) *Coordinator {
 		config.Now = time.Now
 	}
 	if config.Lists == nil {
-		config.Lists = host.OpenShards
+		config.Lists = host.ListOpen
 	}
 	return &Coordinator{config: &config, origin: &deputy.Origin{Caller: auth.Unrestricted}, machines: shard.Admit(host, shard.Tenant[*machine]{
 		FirstKind: firstKind, LastKind: lastKind, Charge: recordBytes,
@@ -106,23 +106,13 @@ func (c *Coordinator) Describe(r DescribeRequest) shard.Pending[Description] {
 
 // List returns the ids of the shards that this node lists, by name.
 func (c *Coordinator) List(ctx context.Context, r ListRequest) (all []Listing, err error) {
-	ids, err := c.config.Lists(ctx)
-	if err != nil {
-		return nil, err
-	}
-	var asked []shard.Pending[[]Listing]
-	for _, id := range ids {
-		asked = append(asked, ask[[]Listing](c, id, listKind, r))
-	}
-	for _, pending := range asked {
-		listings, err := pending.Wait(ctx)
-		if err != nil {
-			return nil, err
-		}
-		all = append(all, listings...)
-	}
+	err = c.config.Lists(ctx, c.origin.Gone, func(ids []format.Shard) error {
+		lists, err := shard.AskEach(ctx, ids, func(id format.Shard) shard.Pending[[]Listing] { return ask[[]Listing](c, id, listKind, r) })
+		all = slices.Concat(lists...)
+		return err
+	})
 	slices.SortFunc(all, func(a, b Listing) int { return cmp.Compare(a.ID, b.ID) })
-	return all, nil
+	return all, err
 }
 
 // Hear takes messages from parts' owners, for ids of one shard. They are dropped unless that is open here.

@@ -19,7 +19,6 @@ func (s *Server) weighGroups(*call, *kmsg.ListGroupsRequest) int {
 }
 
 func (s *Server) listGroups(ctx context.Context, req *kmsg.ListGroupsRequest) kmsg.Response {
-	s.backend.Routes.AwaitOwners(ctx)
 	listings, err := callOf(ctx).groups().List(ctx)
 	if err != nil {
 		// Clients retry a listing on this code, and not on NOT_COORDINATOR.

@@ -36,7 +36,6 @@ func (s *Server) listTransactions(ctx context.Context, req *kmsg.ListTransaction
 		return resp
 	}
 
-	s.backend.Routes.AwaitOwners(ctx)
 	listings, err := callOf(ctx).transactions().List(ctx, list)
 	if err != nil {
 		// Clients retry a listing on this code, and not on NOT_COORDINATOR.

@@ -26,6 +26,8 @@ type conn struct {
 	accepted instant
 	// caller is nil until the client has proved who it is.
 	caller atomic.Pointer[auth.Session]
+	// sparedUntil keeps it open for the answer to a change of its own user's password, which it could not log in again to ask for.
+	sparedUntil atomic.Int64
 
 	// client knows what kind of client it is, route where that should go, and pause what it is told when the node stops.
 	client *compat.Conn
@@ -108,7 +110,7 @@ func (c *conn) CheckDeadlines(now instant) {
 	switch session := c.caller.Load(); {
 	case session == nil && now-c.accepted > auth.LoginTimeout:
 		c.Drop("not authenticated in time")
-	case session != nil && session.Ended(time.Now()):
+	case session != nil && session.Ended(time.Now()) && int64(now) >= c.sparedUntil.Load():
 		c.Drop("credential revoked or expired")
 	default:
 		if reason := c.route.ResetReason(); reason != "" {

@@ -67,6 +67,7 @@ type fakeBackend struct {
 	mirrored                map[format.Partition]bool // by otherBroker
 	stuck                   chan error                // if set, AwaitOwners waits for its context, and says why that ended
 	settled                 bool                      // AwaitOwners has been called
+	policySpreadsIn         time.Duration             // how long a change takes to reach the other nodes
 	holding                 bool                      // appends wait in held
 	held                    []*lane.Append
 	steered                 map[format.Partition]bool // to otherBroker
@@ -111,6 +112,7 @@ func (b *fakeBackend) Policy() *auth.Policy { return cmp.Or(b.policy.Load(), aut
 
 func (b *fakeBackend) ChangePolicy(_ context.Context, plan func(*auth.Policy) format.AccessChange) error {
 	b.mu.Lock()
+	defer time.Sleep(b.policySpreadsIn)
 	defer b.mu.Unlock()
 	next, err := b.Policy().With(plan(b.Policy()))
 	if err == nil {

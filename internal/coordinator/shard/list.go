@@ -1,0 +1,39 @@
+package shard
+
+import (
+	"context"
+
+	"driftlog/internal/format"
+)
+
+// A Lister picks the shards of this node's answer to a listing, and calls list with them. It fails instead
+// if the nodes' answers might not add up to all. connection tells one client's requests from another's.
+type Lister func(ctx context.Context, connection any, list func([]format.Shard) error) error
+
+// ListOpen is the [Lister] where there is no cluster.
+func (h *Host) ListOpen(_ context.Context, _ any, list func([]format.Shard) error) error {
+	var open []format.Shard
+	for id := range format.Shard(format.Shards) {
+		if h.IsOpen(id) {
+			open = append(open, id)
+		}
+	}
+	return list(open)
+}
+
+// AskEach asks some shards side by side, and fails if any does.
+func AskEach[Answer any](ctx context.Context, ids []format.Shard, ask func(format.Shard) Pending[Answer]) ([]Answer, error) {
+	var asked []Pending[Answer]
+	for _, id := range ids {
+		asked = append(asked, ask(id))
+	}
+	var answers []Answer
+	for _, pending := range asked {
+		answer, err := pending.Wait(ctx)
+		if err != nil {
+			return nil, err
+		}
+		answers = append(answers, answer)
+	}
+	return answers, nil
+}

@@ -1,0 +1,14 @@
+# A denial was stored that no certificate could match
+
+**Who found it.** An independent test of the operator's tools.
+
+**How it showed.** `driftlog acl deny` exited 0, and the certificate went on writing. Its subject was written with openssl's `subject=` before it, with a quoted value, or correctly but with a keyword such as `jurisdictionC`.
+
+**The cause.** A new denial was checked against a list of known misspellings, and the table of openssl's keywords was short.
+
+**The fix.** A principal with `=` that is no user's name is read as a subject, and written again by the code that names certificates. It is refused unless it comes back the same, all in one of the three spellings.
+The table has fifteen more keywords. A subject with a still rarer one is refused in openssl's spelling, and works in Kafka's.
+
+**The tests.** `TestADenialThatCouldMatchNobodyIsRefused` has twelve more cases that were taken before, and `TestADenialHoldsInEverySpellingOfASubjectNewOrOld` one.
+
+**The cost.** A user whose name has `=` must exist before it can be denied anything. Stored denials are not checked again.
