@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"driftlog/internal/cluster/routing"
+	"driftlog/internal/coordinator/shard"
 	"driftlog/internal/format"
 )
 
@@ -30,7 +31,7 @@ type lister struct {
 	node *Node
 
 	mu      sync.Mutex
-	refused map[any]refusal // by connection
+	refused map[shard.Repeater]refusal
 	sweptAt time.Time
 }
 
@@ -42,13 +43,13 @@ type refusal struct {
 	lastAt time.Time
 }
 
-func (n *Node) newLister() *lister { return &lister{node: n, refused: map[any]refusal{}} }
+func (n *Node) newLister() *lister { return &lister{node: n, refused: map[shard.Repeater]refusal{}} }
 
 // pick is a [shard.Lister].
-func (l *lister) pick(ctx context.Context, connection any, list func([]format.Shard) error) error {
+func (l *lister) pick(ctx context.Context, from shard.Repeater, list func([]format.Shard) error) error {
 	arrival := l.node.cluster.View()
-	began, repeated := l.recall(connection)
-	if !repeated {
+	began, repeated := l.recall(from)
+	if repeated = repeated || from != 0 && l.justReplacedANode(arrival); !repeated {
 		began = coordinatorsAmong(arrival.Brokers, arrival)
 	}
 	now, err := l.confirm(ctx, arrival.Brokers)
@@ -61,12 +62,18 @@ func (l *lister) pick(ctx context.Context, connection any, list func([]format.Sh
 		}
 		err = list(listed)
 	}
-	if err != nil {
+	if err != nil && from != 0 {
 		l.mu.Lock()
 		defer l.mu.Unlock()
-		l.refused[connection] = refusal{began, time.Now()}
+		l.refused[from] = refusal{began, time.Now()}
 	}
 	return err
+}
+
+// justReplacedANode reports whether a client may be repeating what it asked of a node that died at this address. That may have had any shard.
+func (l *lister) justReplacedANode(view *routing.View) bool {
+	return l.node.now() < refusalLife &&
+		(!view.Joined || slices.ContainsFunc(view.Unreachable, func(gone *format.Statement) bool { return gone.Broker == view.Self.Broker }))
 }
 
 // confirm fails unless every shard has a coordinator among some brokers, and an owner that answers.
@@ -105,14 +112,14 @@ func coordinatorsAmong(brokers []*format.Statement, view *routing.View) (all coo
 }
 
 // recall reports whether a request repeats one that was refused, and returns the coordinators as of the first of those.
-func (l *lister) recall(connection any) (began coordinators, repeated bool) {
+func (l *lister) recall(from shard.Repeater) (began coordinators, repeated bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if now := time.Now(); now.Sub(l.sweptAt) >= time.Second {
 		l.sweptAt = now
-		maps.DeleteFunc(l.refused, func(_ any, r refusal) bool { return now.Sub(r.lastAt) > refusalLife })
+		maps.DeleteFunc(l.refused, func(_ shard.Repeater, r refusal) bool { return now.Sub(r.lastAt) > refusalLife })
 	}
-	last, repeated := l.refused[connection]
-	delete(l.refused, connection)
+	last, repeated := l.refused[from]
+	delete(l.refused, from)
 	return last.began, repeated
 }

@@ -132,18 +132,39 @@ func TestAListingThatIsRepeatedHasTheGroupsThatHaveMovedSinceItWasRefused(t *tes
 	})
 }
 
+// listAround asks the other nodes, and then whichever node is at the owner's address after a fault.
+func listAround(t *testing.T, c *virtual.Cluster, fault func(owner *virtual.Node)) int {
+	startListed(t, c, shapes["one-lane"])
+	owner, others := ownerAndOthers(t, c)
+	listed := map[string]bool{}
+	for _, broker := range others {
+		listAt(t, c, broker, listed)
+	}
+	fault(owner)
+	listAt(t, c, c.Client(kgo.SeedBrokers(owner.Address)).SeedBrokers()[0], listed)
+	return len(listed)
+}
+
+func TestAListingIsWholeThoughItsCoordinatorIsKilledAndRestartedInTheMiddle(t *testing.T) {
+	virtual.Run(t, func(t *testing.T, c *virtual.Cluster) {
+		if listed := listAround(t, c, func(owner *virtual.Node) {
+			owner.Kill()
+			time.Sleep(2 * time.Second)
+			owner.Restart()
+			time.Sleep(5 * time.Second)
+		}); listed != listedNames {
+			t.Errorf("the three lists have %d groups of %d", listed, listedNames)
+		}
+	})
+}
+
 func TestAListingHasTheGroupsThatMoveBetweenTwoNodesAnswers(t *testing.T) {
 	virtual.Run(t, func(t *testing.T, c *virtual.Cluster) {
-		startListed(t, c, shapes["one-lane"])
-		owner, others := ownerAndOthers(t, c)
-		listed := map[string]bool{}
-		for _, broker := range others {
-			listAt(t, c, broker, listed)
-		}
-		owner.Kill()
-		time.Sleep(5 * time.Second)
-		if listAt(t, c, c.Client(kgo.SeedBrokers(owner.Restart().AwaitReady().Address)).SeedBrokers()[0], listed); len(listed) < listedNames {
-			known.Shows(t, "moved-while-listed", "the three lists have %d groups of %d", len(listed), listedNames)
+		if listed := listAround(t, c, func(owner *virtual.Node) {
+			virtual.For(5*time.Second, owner.Freeze())
+			time.Sleep(2 * time.Second)
+		}); listed < listedNames {
+			known.Shows(t, "moved-while-listed", "the three lists have %d groups of %d", listed, listedNames)
 		}
 	})
 }

@@ -152,8 +152,8 @@ func (c *Coordinator) Hear(id format.Shard, messages ...part.Message) {
 }
 
 // List returns the groups of the shards that this node lists, by name.
-func (c *Coordinator) List(ctx context.Context) (all []Listing, err error) {
-	err = c.config.Lists(ctx, c.origin.Gone, func(ids []format.Shard) error {
+func (c *Coordinator) List(ctx context.Context, from shard.Repeater) (all []Listing, err error) {
+	err = c.config.Lists(ctx, from, func(ids []format.Shard) error {
 		lists, err := shard.AskEach(ctx, ids, func(id format.Shard) shard.Pending[[]Listing] { return askShard[[]Listing](c, id, ListRequest{}) })
 		all = slices.Concat(lists...)
 		return err

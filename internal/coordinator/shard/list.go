@@ -6,12 +6,15 @@ import (
 	"driftlog/internal/format"
 )
 
+// A Repeater is the connection of a client that repeats a failed listing at that broker alone. It is 0 for any other client.
+type Repeater uint64
+
 // A Lister picks the shards of this node's answer to a listing, and calls list with them. It fails instead
-// if the nodes' answers might not add up to all. connection tells one client's requests from another's.
-type Lister func(ctx context.Context, connection any, list func([]format.Shard) error) error
+// if the nodes' answers might not add up to all.
+type Lister func(ctx context.Context, from Repeater, list func([]format.Shard) error) error
 
 // ListOpen is the [Lister] where there is no cluster.
-func (h *Host) ListOpen(_ context.Context, _ any, list func([]format.Shard) error) error {
+func (h *Host) ListOpen(_ context.Context, _ Repeater, list func([]format.Shard) error) error {
 	var open []format.Shard
 	for id := range format.Shard(format.Shards) {
 		if h.IsOpen(id) {

@@ -105,8 +105,8 @@ func (c *Coordinator) Describe(r DescribeRequest) shard.Pending[Description] {
 }
 
 // List returns the ids of the shards that this node lists, by name.
-func (c *Coordinator) List(ctx context.Context, r ListRequest) (all []Listing, err error) {
-	err = c.config.Lists(ctx, c.origin.Gone, func(ids []format.Shard) error {
+func (c *Coordinator) List(ctx context.Context, from shard.Repeater, r ListRequest) (all []Listing, err error) {
+	err = c.config.Lists(ctx, from, func(ids []format.Shard) error {
 		lists, err := shard.AskEach(ctx, ids, func(id format.Shard) shard.Pending[[]Listing] { return ask[[]Listing](c, id, listKind, r) })
 		all = slices.Concat(lists...)
 		return err

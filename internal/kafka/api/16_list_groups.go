@@ -11,6 +11,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"driftlog/internal/auth"
+	"driftlog/internal/coordinator/shard"
 )
 
 func (s *Server) weighGroups(*call, *kmsg.ListGroupsRequest) int {
@@ -19,7 +20,7 @@ func (s *Server) weighGroups(*call, *kmsg.ListGroupsRequest) int {
 }
 
 func (s *Server) listGroups(ctx context.Context, req *kmsg.ListGroupsRequest) kmsg.Response {
-	listings, err := callOf(ctx).groups().List(ctx)
+	listings, err := callOf(ctx).groups().List(ctx, callOf(ctx).repeater())
 	if err != nil {
 		// Clients retry a listing on this code, and not on NOT_COORDINATOR.
 		return &kmsg.ListGroupsResponse{ErrorCode: kerr.CoordinatorLoadInProgress.Code}
@@ -35,6 +36,14 @@ func (s *Server) listGroups(ctx context.Context, req *kmsg.ListGroupsRequest) km
 		}
 	}
 	return resp
+}
+
+// repeater is for a [shard.Lister].
+func (c *call) repeater() shard.Repeater {
+	if c.conn.client.RepeatsListings() {
+		return shard.Repeater(c.conn.id)
+	}
+	return 0
 }
 
 func passesFilter(filter []string, value string) bool {

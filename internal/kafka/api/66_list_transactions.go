@@ -36,7 +36,7 @@ func (s *Server) listTransactions(ctx context.Context, req *kmsg.ListTransaction
 		return resp
 	}
 
-	listings, err := callOf(ctx).transactions().List(ctx, list)
+	listings, err := callOf(ctx).transactions().List(ctx, callOf(ctx).repeater(), list)
 	if err != nil {
 		// Clients retry a listing on this code, and not on NOT_COORDINATOR.
 		return &kmsg.ListTransactionsResponse{ErrorCode: kerr.CoordinatorLoadInProgress.Code}

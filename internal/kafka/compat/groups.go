@@ -11,7 +11,8 @@ type memberState struct {
 	// member says that it has taken part in a group, and ownEpochs that it has committed a leader epoch.
 	member, ownEpochs atomic.Bool
 	// asksAtOnce says that it is not Sarama, which either names itself or sends no ApiVersions.
-	asksAtOnce atomic.Bool
+	asksAtOnce      atomic.Bool
+	repeatsListings atomic.Bool
 	// fragility is its part in [Registry.HasFragileMembers].
 	fragility     atomic.Int32
 	offsetFetches offsetFetches
@@ -34,6 +35,9 @@ func (c *Conn) IsMember() bool { return c.member.Load() }
 func (c *Conn) MayHoldUpHeartbeat() bool {
 	return !c.asksAtOnce.Load() || c.socket.Followed() || c.socket.Unread()
 }
+
+// RepeatsListings is true of a client that, when one broker fails a listing, asks that one again and keeps the others' answers.
+func (c *Conn) RepeatsListings() bool { return c.repeatsListings.Load() }
 
 // NoteCommittedEpoch is for a commit that has a leader epoch.
 func (c *Conn) NoteCommittedEpoch() { c.ownEpochs.Store(true) }
