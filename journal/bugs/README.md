@@ -183,3 +183,9 @@ T transactions, H a hang, S security, M memory, P a promise of time, and C a tes
 | [close-skips](close-skips.md) | librdkafka's close() commits past unread events of a transactional topic |
 | [kafka-go-reads-aborted](kafka-go-reads-aborted.md) | kafka-go reads aborted events under ReadCommitted |
 | [kafkajs-empty-send](kafkajs-empty-send.md) | KafkaJS was told that sends and commits succeeded, and nothing was stored |
+| [partial-listings](partial-listings.md) | A part of the groups was listed as all of them |
+| [idle-denials](idle-denials.md) | A denial was stored that no certificate could match |
+| [own-password](own-password.md) | Setting one's own password could lock one out |
+| [half-a-chain](half-a-chain.md) | A certificate file that was cut short was taken up |
+| [many-grants](many-grants.md) | ACLs and subscriptions cost more than their size warranted |
+| [kept-alive-by-questions](kept-alive-by-questions.md) | A member that had stopped polling was kept alive by its questions |
