@@ -48,6 +48,9 @@ func (n *Node) newLister() *lister { return &lister{node: n, refused: map[shard.
 // pick is a [shard.Lister].
 func (l *lister) pick(ctx context.Context, from shard.Repeater, list func([]format.Shard) error) error {
 	arrival := l.node.cluster.View()
+	if known := l.node.catalog.Snapshot(); known.Lanes() == 0 && known.Slots() >= arrival.CatalogSlots {
+		return list(nil) // the shards are made with the first topic
+	}
 	began, repeated := l.recall(from)
 	if repeated = repeated || from != 0 && l.justReplacedANode(arrival); !repeated {
 		began = coordinatorsAmong(arrival.Brokers, arrival)

@@ -25,7 +25,7 @@ func fill(v reflect.Value, elements int, names map[string]bool) {
 	switch v.Kind() {
 	case reflect.Struct:
 		for field, value := range v.Fields() {
-			if value.Kind() != reflect.Func && field.Name != "connection" { // which the owner is told otherwise
+			if field.Tag.Get("cbor") != "-" && field.Name != "connection" { // which the owner is told otherwise
 				names[field.Name] = !field.Anonymous || names[field.Name]
 				fill(value, elements, names)
 			}
