@@ -371,3 +371,32 @@ func TestALibrdkafkaProducersMetadataKeepsTheBrokersAtWhichItMayHaveRequests(t *
 		})
 	}
 }
+
+// librdkafka fails a transaction whose offsets are on their way to a broker that Metadata leaves out.
+func TestALibrdkafkaProducersMetadataKeepsASilentBrokerThatHasNoAlias(t *testing.T) {
+	for name, test := range map[string]struct {
+		silent []wire.Broker
+		ago    time.Duration
+	}{
+		"it has only just fallen silent":   {[]wire.Broker{otherBroker}, 0},
+		"this node may be the one cut off": {[]wire.Broker{otherBroker, {ID: 3}}, time.Second},
+	} {
+		inVirtualTime(t, Config{}, func(t *testing.T, s *testServer) {
+			s.fake.change(func() { s.fake.idle = test.silent })
+			time.Sleep(time.Second + steer.ObserveInterval/2)
+			s.fake.change(func() {
+				for _, b := range test.silent {
+					s.fake.idle, s.fake.silent = nil, append(s.fake.silent, b.ID)
+				}
+			})
+			time.Sleep(test.ago)
+			req := &kmsg.MetadataRequest{Version: 12, Topics: []kmsg.MetadataRequestTopic{{Topic: new("events")}}, AllowAutoTopicCreation: true}
+			listed := ask[*kmsg.MetadataResponse](s.dialAs("librdkafka", "2.16.1"), req).Brokers
+			if !slices.ContainsFunc(listed, func(b kmsg.MetadataResponseBroker) bool {
+				return b.NodeID == otherBroker.ID && b.Host == otherBroker.Host
+			}) {
+				t.Errorf("%s, and the brokers are %+v", name, listed)
+			}
+		})
+	}
+}

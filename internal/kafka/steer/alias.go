@@ -41,9 +41,14 @@ func (c *directConn) keptAliases(q MetadataQuery) []wire.Broker {
 	var kept hintedBrokers
 	r, routes := c.snapshot(), c.mapFor(q.Request)
 	kept.alias(routes, r, slices.DeleteFunc(slices.Clone(r.absences), func(a absence) bool {
-		return !a.silent || r.at-a.since > LingerTime || !a.strikes(routes.client)
+		return !a.silent || r.at-a.since > LingerTime || !a.mayHoldRequests(q, routes.client)
 	}))
 	return kept
+}
+
+// mayHoldRequests allows for librdkafka's sending a transaction's offsets to a coordinator that is not in its map.
+func (a *absence) mayHoldRequests(q MetadataQuery, client compat.Client) bool {
+	return a.strikes(client) || q.Gets(compat.SpareJoins) && a.owned()
 }
 
 // asksAnyBroker is true of a franz-go that is at work, and not of a tool that lists every topic or has just started.

@@ -136,19 +136,19 @@ func (d *Direct) standInsFor(client compat.Client, listed []wire.Broker) []wire.
 // librdkafka asks for no topics on each new connection, and drops the requests that it has at any node which that reply
 // leaves out. If one was for the topics of a group that it is joining, it does not ask again for five minutes.
 // If one was an append, it sends that again as if it had never left, whatever its retries. So a producer keeps each broker until
-// its partitions have moved and its requests are answered: a node that stops at its own address, and a silent one at its alias.
+// its partitions have moved and its requests are answered: a node that stops at its own address, and a silent one at its alias, if it has one.
 func (c *directConn) lingering(q MetadataQuery) []wire.Broker {
 	r := c.snapshot()
 	switch {
 	case q.IsNameless():
 		return r.recent
 	case q.Gets(compat.SpareJoins) && (q.HasProduced() || len(q.Body.Topics) > 0 && q.Body.AllowAutoTopicCreation):
-		silent := c.Cluster.Nodes().Silent
+		client := c.mapFor(q.Request).client
 		kept := slices.DeleteFunc(slices.Clone(r.recent), func(b wire.Broker) bool {
 			a := r.absenceOf(b.ID)
-			return slices.Contains(silent, b.ID) || a != nil && a.silent
+			return a != nil && a.silent && !a.mayHoldRequests(q, client)
 		})
-		return append(kept, c.keptAliases(q)...)
+		return append(c.keptAliases(q), kept...) // the first address counts
 	case q.Topics == 0 && q.Gets(compat.SpareJoins):
 		return append(c.keptAliases(q), r.recent...) // the first address counts, and the connection may be a producer's to an alias
 	}
