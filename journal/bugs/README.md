@@ -189,3 +189,8 @@ T transactions, H a hang, S security, M memory, P a promise of time, and C a tes
 | [half-a-chain](half-a-chain.md) | A certificate file that was cut short was taken up |
 | [many-grants](many-grants.md) | ACLs and subscriptions cost more than their size warranted |
 | [kept-alive-by-questions](kept-alive-by-questions.md) | A member that had stopped polling was kept alive by its questions |
+| [starved-alike](starved-alike.md) | A node stayed out as slow among nodes that were starved alike |
+| [lookup-refused-in-a-move](lookup-refused-in-a-move.md) | A living node refused ListOffsets while a partition moved |
+| [four-tests-by-chance](four-tests-by-chance.md) | Tests of franz-go, Quix Streams, kcat and an upgrade failed by chance |
+| [expired-early](expired-early.md) | The checker did not count a suspension in an event's age |
+| [dropped-coordinator](dropped-coordinator.md) | Metadata took a living coordinator away from a librdkafka producer |
