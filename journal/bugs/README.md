@@ -182,6 +182,7 @@ T transactions, H a hang, S security, M memory, P a promise of time, and C a tes
 | [topics-kept-for-ever](topics-kept-for-ever.md) | A move is slow beside many topics that are kept for ever |
 | [close-skips](close-skips.md) | librdkafka's close() commits past unread events of a transactional topic |
 | [kafka-go-reads-aborted](kafka-go-reads-aborted.md) | kafka-go reads aborted events under ReadCommitted |
+| [slow-owner-in-a-crew](slow-owner-in-a-crew.md) | A node with a slow link kept its lane while it sat in a strained crew |
 | [kafkajs-empty-send](kafkajs-empty-send.md) | KafkaJS was told that sends and commits succeeded, and nothing was stored |
 | [partial-listings](partial-listings.md) | A part of the groups was listed as all of them |
 | [idle-denials](idle-denials.md) | A denial was stored that no certificate could match |

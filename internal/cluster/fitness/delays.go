@@ -152,8 +152,8 @@ func (j *Judge) late(blocked, starved bool) bool {
 	link := j.usual(func(n Neighbour) time.Duration { return n.Link })
 	owner, known := j.owner()
 	if known && owner.Strained {
-		// It keeps all its members waiting, unevenly, and then gives them their work in lumps.
-		return blocked && over(own.Append, owner.Crew.Append, workMargin)
+		// It keeps all its members waiting, unevenly, and then gives them their work in lumps. That is no reason to keep a lane behind a slow link.
+		return blocked && over(own.Append, owner.Crew.Append, workMargin) || j.work.Owns && over(own.Link, link, linkMargin)
 	}
 	// A narrow link shows in what a member's readers need, long before it does in its appends.
 	if starved {
