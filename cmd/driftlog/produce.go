@@ -175,8 +175,8 @@ func (f *produceFlags) connectProducer(ctx context.Context, topic string) (_ *ro
 	settings, _ := admin.DescribeTopicConfigs(ctx, topic) // a user who may only write learns the limits from refusals
 	batchBytes = min(batchBytes, sizeSetting(settings, "max.message.bytes"))
 	return &roundProducer{
-		connect: func(maxBatchBytes int) (*kgo.Client, error) {
-			return f.newClient(append(options, kgo.ProducerBatchMaxBytes(int32(maxBatchBytes)))...)
+		connect: func(more ...kgo.Opt) (*kgo.Client, error) {
+			return f.newClient(append(more, options...)...)
 		},
 		batchBytes: max(batchBytes, leastBatchBytes), loneBytes: loneBytes, clients: map[int]*kgo.Client{},
 	}, min(batchBytes, sizeSetting(settings, "max.decompressed.message.bytes")), nil

@@ -42,7 +42,7 @@ func refusedForContent(err error) bool {
 // surelyNotStored is false of a timeout, and of anything else that leaves the outcome open.
 func surelyNotStored(err error) bool {
 	return err == errNotSent || refusedForContent(err) || errors.Is(err, kerr.InvalidTimestamp) ||
-		errors.Is(err, kerr.TopicAuthorizationFailed) || errors.Is(err, kerr.ClusterAuthorizationFailed)
+		denied(err) && !errors.Is(err, errSentBefore)
 }
 
 // A lineSender stores lines in rounds, and knows the outcome of each round before it begins the next.
@@ -95,10 +95,11 @@ func (s *lineSender) store(ctx context.Context, lines []*line) (failed *line) {
 
 // A roundProducer sends rounds to a cluster.
 type roundProducer struct {
-	connect func(maxBatchBytes int) (*kgo.Client, error)
+	connect func(...kgo.Opt) (*kgo.Client, error)
 	// batchBytes bounds a batch, unless its one event is larger. Then loneBytes does, since compression may make it fit.
 	batchBytes, loneBytes int
 	clients               map[int]*kgo.Client // by their bound
+	attempts              attempts
 }
 
 func (p *roundProducer) send(ctx context.Context, round []*line) {
@@ -110,7 +111,7 @@ func (p *roundProducer) send(ctx context.Context, round []*line) {
 		bound = p.loneBytes
 	}
 	if p.clients[bound] == nil {
-		client, err := p.connect(bound)
+		client, err := p.connect(kgo.ProducerBatchMaxBytes(int32(bound)), kgo.WithHooks(&p.attempts))
 		if err != nil {
 			round[0].err = err
 			return
@@ -134,10 +135,13 @@ func (p *roundProducer) flush(ctx context.Context, client *kgo.Client, lines []*
 	defer stop()
 	var answered sync.WaitGroup
 	answered.Add(len(lines))
+	p.attempts.Store(0)
 	for _, l := range lines {
 		client.Produce(context.Background(), new(l.record), func(r *kgo.Record, err error) {
 			if l.err = err; err == nil {
 				l.record.Partition, l.record.Offset = r.Partition, r.Offset
+			} else if denied(err) && p.attempts.Load() > 1 {
+				l.err = fmt.Errorf("%w (%w)", err, errSentBefore)
 			}
 			heard()
 			answered.Done()
