@@ -147,7 +147,7 @@ func (x Index) readChunks(ctx context.Context, probes []probe) {
 		chunk := wanted[0][0].chunk
 		if len(gets) == 0 {
 			if err := memory.Take(ctx, chunk.Length); err != nil {
-				tell(wanted[0], nil, err)
+				tell(ctx, wanted[0], nil, err)
 				continue
 			}
 			gets = append(gets, x.Client.Start(ctx, getRequest(chunk, store.Live)))
@@ -156,16 +156,16 @@ func (x Index) readChunks(ctx context.Context, probes []probe) {
 			gets = append(gets, x.Client.Start(ctx, getRequest(wanted[len(gets)][0].chunk, store.Live)))
 		}
 		batches, err := resolver.open(ctx, chunk, gets[0].Wait())
-		tell(wanted[0], batches, err)
+		tell(ctx, wanted[0], batches, err)
 		gets[0], gets = nil, gets[1:]
 		memory.Give(chunk.Length)
 	}
 }
 
-// tell takes searches past a chunk that they have in common.
-func tell(probes []probe, batches []byte, err error) {
+// tell takes searches past a chunk that they have in common. Each may decompress it, and one request can have any number.
+func tell(ctx context.Context, probes []probe, batches []byte, err error) {
 	for _, p := range probes {
-		switch {
+		switch err := cmp.Or(err, ctx.Err()); {
 		case err != nil:
 			p.Err = err
 		case p.Greatest:

@@ -7,6 +7,8 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+
+	"driftlog/internal/batch/batchtest"
 )
 
 func TestSearchesAgreeWithReadingEveryEvent(t *testing.T) {
@@ -84,5 +86,14 @@ func TestSearchesReadNoMoreChunksAtOnceThanTheirMemoryHolds(t *testing.T) {
 	index.Search(t.Context(), searches)
 	if slices.ContainsFunc(searches, func(s Search) bool { return !s.Found }) || memory.used != 0 || memory.peak < 3*valueBytes || memory.peak > memory.bytes {
 		t.Errorf("%+v, with %+v", searches, memory)
+	}
+}
+
+func TestNoSearchLooksIntoAChunkPastItsDeadline(t *testing.T) {
+	ended, cancel := context.WithCancel(t.Context())
+	cancel()
+	var s Search
+	if tell(ended, []probe{{Search: &s}}, batchtest.Of([]byte("paid")), nil); s.Found || s.Err == nil {
+		t.Errorf("%+v", s)
 	}
 }

@@ -89,6 +89,9 @@ func searchUnpacked(ctx context.Context, stored Stored, p *fold.Sighting, search
 }
 
 func awaitBatches(ctx context.Context, stored Stored, p *fold.Sighting, run *format.StoredRun) ([]byte, error) {
+	if ctx.Err() != nil { // a body that is in memory would still be given, and decompressed
+		return nil, ctx.Err()
+	}
 	body, err := stored.Body(ctx, p.Unpacked.Load(p.Lane, run))
 	return format.BatchesIn(body, run), err
 }
