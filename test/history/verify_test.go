@@ -2,6 +2,7 @@ package history
 
 import (
 	"errors"
+	"path"
 	"slices"
 	"strings"
 	"testing"
@@ -44,6 +45,20 @@ func TestVerifyPassesASoundBucketAndRefusesAnEmptyOne(t *testing.T) {
 		empty := driver.NewDriver(driver.NewMemory(), driver.DriverOptions{})
 		if _, err := verify.Run(r.Context(), empty, nil); !errors.Is(err, verify.ErrEmpty) {
 			r.Fatal(err)
+		}
+	})
+}
+
+func TestVerifyPassesOverTheMarkersOfFolders(t *testing.T) {
+	run(t, func(r *rig) {
+		layBucket(r)
+		for _, key := range append(r.keys(""), format.IDBlockKey(1), format.IDBlockCopyKey(1), format.BrokerKey(1)) {
+			for folder := path.Dir(key); folder != "."; folder = path.Dir(folder) {
+				r.must(r.bucket.Put(r.Context(), folder+"/", nil))
+			}
+		}
+		if report := r.verify(); len(report.Problems) > 0 {
+			t.Errorf("%+v", report.Problems)
 		}
 	})
 }

@@ -16,6 +16,7 @@ import (
 	"fmt"
 	"iter"
 	"slices"
+	"strings"
 
 	"driftlog/internal/catalog"
 	"driftlog/internal/format"
@@ -133,7 +134,8 @@ func (a *audit) listAfter(prefix, after string) (objects []store.Object) {
 			break
 		}
 	}
-	return objects
+	// Tools that keep folders leave an empty object for each.
+	return slices.DeleteFunc(objects, func(o store.Object) bool { return strings.HasSuffix(o.Key, "/") })
 }
 
 // read yields whole objects in order, reading ahead. It skips one that has gone since it was listed.
