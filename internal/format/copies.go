@@ -38,3 +38,8 @@ func ParseCatalogKey(key string) (slot int64, err error) {
 	}
 	return slot, nil
 }
+
+// OpenedPrefix has an object for each lane that has had an owner. A lane's other keys may all be lost together, as by a restore that leaves its folders out.
+const OpenedPrefix = "opened/"
+
+func OpenedKey(lane LaneID) string { return fmt.Sprintf("%s%05d", OpenedPrefix, lane) }

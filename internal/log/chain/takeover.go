@@ -29,7 +29,7 @@ func (f *Follower) TakeOver(ctx context.Context, self format.NodeID, nonce forma
 			return nil, err
 		}
 	}
-	var packs store.Pending
+	var packs, everOpened store.Pending
 	if f.blank {
 		packs = f.client.Start(ctx, firstPackRequest(f.lane))
 	}
@@ -38,6 +38,8 @@ func (f *Follower) TakeOver(ctx context.Context, self format.NodeID, nonce forma
 		if err := f.seal(ctx); err != nil {
 			return nil, err
 		}
+	} else {
+		everOpened = f.client.Start(ctx, store.Request{Op: store.Get, Class: store.Flush, Key: format.OpenedKey(f.lane)})
 	}
 	// Until the seal has landed, its slot can still be filled, served and lost. So an earlier answer would prove nothing.
 	var peers func() format.Position
@@ -51,6 +53,11 @@ func (f *Follower) TakeOver(ctx context.Context, self format.NodeID, nonce forma
 	}
 	if f.blank {
 		if err := f.checkBlank(ctx, packs.Wait()); err != nil {
+			return nil, err
+		}
+	}
+	if !opened {
+		if err := f.checkNew(ctx, everOpened.Wait()); err != nil {
 			return nil, err
 		}
 	}
@@ -102,6 +109,22 @@ func (f *Follower) checkBlank(ctx context.Context, packs store.Result) error {
 	f.state = nil // so that a checkpoint is seen if it is put back
 	clear(f.ahead)
 	return format.InObject(format.CheckpointsPrefix(f.lane), ErrStartLost)
+}
+
+// ErrLaneLost is for a lane's first open record.
+var ErrLaneLost = format.Damaged("missing, though the lane has had an owner: put back all of the lane's objects")
+
+// checkNew makes sure that a lane without an open record has never had one. If another node has opened it meanwhile, that record is there now.
+func (f *Follower) checkNew(ctx context.Context, everOpened store.Result) error {
+	if everOpened.Err != nil || everOpened.Absent() {
+		return everOpened.Err
+	}
+	key := format.OpenKey(f.lane, 0)
+	if open := store.Do(ctx, f.client, store.Request{Op: store.Get, Class: store.Flush, Key: key}); !open.Absent() {
+		return open.Err
+	}
+	f.state = nil // so that a checkpoint is seen if it is put back
+	return format.InObject(key, ErrLaneLost)
 }
 
 // seal fills empty slots until an unbroken run of segments ends in a seal, and folds that run.

@@ -1,0 +1,44 @@
+package e2e
+
+import (
+	"context"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/twmb/franz-go/pkg/kgo"
+
+	"driftlog/internal/format"
+)
+
+func TestALaneThatHasLostEveryObjectIsNotBegunAgain(t *testing.T) {
+	c, aside := layShortCatalog(t), t.TempDir()
+	move := func(from, to string) {
+		for _, folder := range []string{"packs", "checkpoint-parts", "checkpoints", "segments/00000"} {
+			must(t, os.MkdirAll(filepath.Dir(filepath.Join(to, folder)), 0o755))
+			if err := os.Rename(filepath.Join(from, folder), filepath.Join(to, folder)); !os.IsNotExist(err) {
+				must(t, err)
+			}
+		}
+	}
+	move(c.bucket, aside)
+	key, putBack := c.lose(format.OpenKey(0, 0))
+	node, err := c.NewNode()
+	must(t, err)
+	must(t, node.Start())
+	client := connect(t, []string{node.KafkaAddr}, kgo.DefaultProduceTopic("payments"), kgo.DisableIdempotentWrite())
+	comesToSay(c.ctx, t, func() string {
+		briefly, cancel := context.WithTimeout(c.ctx, time.Second)
+		defer cancel()
+		if event, err := client.ProduceSync(briefly, kgo.StringRecord("new")).First(); err == nil {
+			t.Fatalf("offset %d was given out", event.Offset)
+		}
+		return wholeLog(node)
+	}, key)
+	c.KillNodes()
+	move(aside, c.bucket)
+	putBack()
+	replaceNodes(c.ctx, t, c.Cluster, 1)
+	c.wantWhole()
+}
