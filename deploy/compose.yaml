@@ -17,6 +17,7 @@ x-node: &node
 x-settings: &settings
   DRIFTLOG_STORE: s3://driftlog/log
   DRIFTLOG_S3_ENDPOINT: http://store:9000
+  DRIFTLOG_ALLOW_OPEN: "true" # the ports are published on loopback only
   DRIFTLOG_MEMORY: 512MiB
   AWS_ACCESS_KEY_ID: node
   AWS_SECRET_ACCESS_KEY: unchecked

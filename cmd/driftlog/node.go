@@ -26,7 +26,7 @@ func nodeCommand() *cobra.Command {
 		Short: "Run one node",
 		Long: `Run one node. Nodes that are given the same --store find each other through it, and
 need nothing else: no id, no seed list, no disk. Credentials come from the usual AWS chain.`,
-		Example: "  driftlog node --store s3://my-bucket/driftlog --listen 0.0.0.0:9092 --http 0.0.0.0:8080",
+		Example: "  driftlog node --store s3://my-bucket/driftlog --listen 0.0.0.0:9092 --http 0.0.0.0:8080 --allow-open",
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			options := &slog.HandlerOptions{Level: logLevel}
@@ -55,6 +55,7 @@ func addNodeFlags(flags *pflag.FlagSet, config *node.Config) {
 	flags.StringVar(&config.Store, "store", "", storeUsage)
 	flags.StringVar(&config.S3Endpoint, "s3-endpoint", "", endpointUsage)
 	flags.StringVar(&config.Listen, "listen", cli.DefaultBroker, "where to serve Kafka's protocol")
+	flags.BoolVar(&config.Security.AllowOpen, "allow-open", false, "without --sasl or --tls-client-ca, let --listen and --http be beyond loopback: all who reach them have full access")
 	flags.StringVar(&config.Advertise, "advertise", "", "what clients are told, if not --listen")
 	flags.StringVar(&config.PeerListen, "peer-listen", "", "where to serve other nodes (default: a free port on --listen's host)")
 	flags.StringVar(&config.PeerAdvertise, "peer-advertise", "", "what other nodes are told, if not --peer-listen")

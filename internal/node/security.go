@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -23,6 +24,8 @@ type Security struct {
 	HTTPTLS    bool
 	Mechanisms []string
 	SuperUsers []string
+	// AllowOpen lets a node that authenticates nobody listen beyond loopback.
+	AllowOpen bool
 }
 
 func (s Security) offered() format.Security {
@@ -55,8 +58,12 @@ func (n *Node) secure(ctx context.Context) error {
 	if err := s.validate(); err != nil {
 		return err
 	}
-	n.warnIfExposed("--listen", l.kafka, s.TLS.Cert != "", slices.Contains(s.Mechanisms, auth.Plain))
-	n.warnIfExposed("--http", l.http, s.HTTPTLS, len(s.Mechanisms) > 0)
+	if err := cmp.Or(
+		n.checkExposed("--listen", l.kafka, s.TLS.Cert != "", slices.Contains(s.Mechanisms, auth.Plain)),
+		n.checkExposed("--http", l.http, s.HTTPTLS, len(s.Mechanisms) > 0),
+	); err != nil {
+		return err
+	}
 	if s.authenticates() {
 		warnings := &rate.Sometimes{First: 10, Interval: time.Second}
 		n.guard = auth.NewGuard(auth.Config{
@@ -84,9 +91,11 @@ func (n *Node) secure(ctx context.Context) error {
 	return nil
 }
 
-func (n *Node) warnIfExposed(flag string, listener net.Listener, encrypted, takesPasswords bool) {
+func (n *Node) checkExposed(flag string, listener net.Listener, encrypted, takesPasswords bool) error {
 	switch {
 	case listener == nil || listener.Addr().(*net.TCPAddr).IP.IsLoopback():
+	case !n.config.Security.authenticates() && !n.config.Security.AllowOpen:
+		return fmt.Errorf("%s %s is beyond loopback, and nobody would have to log in: pass --sasl or --tls-client-ca, or --allow-open if all who can reach it may have full access", flag, listener.Addr())
 	case !n.config.Security.authenticates():
 		n.logger.Warn("NO AUTHENTICATION: ANYONE WHO CAN REACH THIS ADDRESS HAS FULL ACCESS; pass --sasl or --tls-client-ca",
 			"flag", flag, "address", listener.Addr().String())
@@ -94,4 +103,5 @@ func (n *Node) warnIfExposed(flag string, listener net.Listener, encrypted, take
 		n.logger.Warn("NO ENCRYPTION: this address can be overheard; see --tls-cert and --http-tls",
 			"flag", flag, "address", listener.Addr().String(), "passwords_in_clear", takesPasswords)
 	}
+	return nil
 }

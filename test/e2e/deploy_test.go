@@ -58,8 +58,12 @@ func TestDeploymentByHelmStartsANode(t *testing.T) {
 	must(t, err)
 	secret := strings.NewReplacer("/tls/tls.crt", issued.File, "/tls/tls.key", issued.File, "/tls/ca.crt", ca.File)
 
+	said, err := exec.CommandContext(ctx, helm, "template", "log", repository+"/deploy/helm/driftlog", "--set=image=driftlog,store=s3://b/p").CombinedOutput()
+	if err == nil || !bytes.Contains(said, []byte("allowOpen")) {
+		t.Errorf("with no word on security, the chart gives %v: %s", err, said)
+	}
 	for more, wantKinds := range map[string]string{
-		"": "Deployment HorizontalPodAutoscaler PodDisruptionBudget Service ServiceAccount",
+		",allowOpen=true": "Deployment HorizontalPodAutoscaler PodDisruptionBudget Service ServiceAccount",
 		",autoscaling.enabled=false,credentialsSecret=s,tls.secret=s,tls.clientCA=true,sasl={plain,scram-sha-512},superUsers={a,b}": "Deployment PodDisruptionBudget Service ServiceAccount",
 	} {
 		// Each has a bucket of its own, since an open node refuses to join a secured cluster.

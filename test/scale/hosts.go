@@ -94,7 +94,7 @@ func (r *rig) addHost(ctx context.Context, subnet string, cores []int) error {
 	}
 	context.AfterFunc(ctx, func() { listener.Close() })
 	node.KafkaAddr, node.PeerAddr, node.HTTPAddr, node.CPUs = kafka, peer, http, cores
-	node.Env = append(node.Env, "NODE_HOST="+node.Name)
+	node.Env = append(node.Env, "NODE_HOST="+node.Name, "DRIFTLOG_ALLOW_OPEN=true")
 	node.Flags = append(node.Flags, "--listen", kafka, "--peer-listen", peer, "--http", "0.0.0.0:8080", "--s3-endpoint", fmt.Sprintf("http://%s:%d", hubAddress, hubStorePort))
 	return shell(ctx, strings.Join([]string{
 		"ip netns add %[1]s",

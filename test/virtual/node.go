@@ -59,6 +59,7 @@ func (c *Cluster) launchAt(ip netip.Addr, options []Option) *Node {
 	n.life, n.sigterm = context.WithCancel(context.Background())
 	config := node.Config{
 		Store: "s3://virtual", Listen: n.Address, PeerListen: ip.String() + ":9093", HTTP: n.http,
+		Security:    node.Security{AllowOpen: true},
 		MemoryBytes: 2 << 30, Limits: lane.DefaultLimits, LaneLoadBytes: placement.DefaultLaneLoad,
 		Logger: slog.New(slog.NewTextHandler(c.t.Output(), &slog.HandlerOptions{Level: &n.logLevel})).With("at", ip),
 		Console: func(inside monitor.Source) http.Handler {

@@ -25,6 +25,7 @@ tls:
   clientCA: false # authenticate clients by that Secret's ca.crt
   http: false
 sasl: [] # any of scram-sha-512, scram-sha-256, plain
+allowOpen: false # needed if there is neither sasl nor tls.clientCA: all who can reach a pod then have full access
 superUsers: [] # counts only when the cluster is first secured; after that, see "driftlog security set"
 
 extraArgs: []

@@ -74,6 +74,11 @@ spec:
           env:
             - {name: POD_IP, valueFrom: {fieldRef: {fieldPath: status.podIP}}}
             - {name: AWS_REGION, value: {{ quote .Values.region }}}
+            {{- if eq (toString .Values.allowOpen) "true" }}
+            - {name: DRIFTLOG_ALLOW_OPEN, value: "true"}
+            {{- else if not (or .Values.sasl .Values.tls.clientCA) }}
+            {{- fail "set sasl or tls.clientCA, or allowOpen=true if all who can reach a pod may have full access" }}
+            {{- end }}
           {{- with .Values.credentialsSecret }}
           envFrom:
             - secretRef: {name: {{ quote . }}}
