@@ -1,0 +1,16 @@
+# A lane that had lost every object began again at offset 0
+
+**Found by** an independent test of restores.
+
+**How it showed.** With all objects of one lane left out of a bucket, `verify` passed, and a node served that lane's partitions as empty and gave their offsets out again.
+
+**Cause.** Nothing outside a lane's own keys said that it had ever had an owner.
+
+**Fix.** Each owner puts `opened/LANE`, in the background. A node that finds a lane without an open record looks for that, and does not take the lane if it is there. `verify` names the first open record.
+The catalog would have been the natural place, but a slot for each lane's opening would have every other lane commit it. A lane is covered once this build has owned it.
+
+The same test found that `verify` called the empty markers of folders, which some copying tools leave, damaged. It now passes over them.
+
+**Tests.** `TestALaneThatHasLostEveryObjectIsNotBegunAgain`, `TestVerifyPassesOverTheMarkersOfFolders`.
+
+**Cost.** One put for each change of owner, and one get beside the listing before a lane's first. Nothing waits longer.
