@@ -46,13 +46,19 @@ func TestAFlagOutranksTheEnvironmentsAnswerToTheSameQuestion(t *testing.T) {
 		"DRIFTLOG_JSON=true consume a -f %k":                                "json",
 		"DRIFTLOG_KEY_DELIMITER=: produce a -k b":                           "key-delimiter",
 		"DRIFTLOG_DELETE=retention.ms topic alter-config a -s segment.ms=1": "delete",
-		"DRIFTLOG_SUPER_USERS=former security set --require-tls":            "super-users",
 	} {
 		t.Run(line, func(t *testing.T) {
 			if cmd, err := parseOnly(t, line); err != nil || cmd.Flags().Changed(ignored) {
 				t.Errorf("--%s is %s: %v", ignored, cmd.Flag(ignored).Value, err)
 			}
 		})
+	}
+}
+
+func TestEachSettingOfSecurityMayComeFromTheEnvironment(t *testing.T) {
+	said, err := inBucket(t, t.TempDir(), "DRIFTLOG_REQUIRE_TLS=true DRIFTLOG_SUPER_USERS=admin security set --logins password --json")
+	if !strings.Contains(said, `"tls":true`) || !strings.Contains(said, "User:admin") {
+		t.Errorf("it says %s, %v", said, err)
 	}
 }
 

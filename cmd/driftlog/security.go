@@ -64,7 +64,6 @@ func securitySetCommand(f *clusterSecurityFlags) *cobra.Command {
 	requireTLS := flags.Bool("require-tls", false, "nodes must serve Kafka's protocol over TLS")
 	exactSubjects := flags.Bool("exact-subjects", false, "grants and super users must name a certificate's subject in its own order, as in any new cluster")
 	cli.NeverEmpty(flags, "super-users")
-	cli.Together(flags, "super-users", "logins", "require-tls", "exact-subjects") // a node's environment may name super users of long ago
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		if slices.ContainsFunc(*logins, func(way string) bool { return way != "password" && way != "certificate" }) {
 			return errors.New("--logins takes password, certificate or both")

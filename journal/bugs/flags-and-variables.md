@@ -11,8 +11,11 @@
 | Commands wrote to a store that nodes had found unsafe. | They raced it themselves, and did not read the record. | One that writes reads the same records as a node. |
 
 **The same mistakes elsewhere.** `DRIFTLOG_PASSWORD_FILE` outranked `--password`, and `DRIFTLOG_JSON` outranked `--format`. A `DRIFTLOG_GROUP` that was meant for `consume` widened `acl allow --topic`.
-In a node's environment, `security set --require-tls` put back that node's `DRIFTLOG_SUPER_USERS`. An empty `--store` or `--brokers` meant the cluster on this machine, and an empty `--tls-client-ca` an open node.
+An empty `--store` or `--brokers` meant the cluster on this machine, and an empty `--tls-client-ca` an open node.
 An empty `--s3-endpoint` still means Amazon, since that is the only way to undo the variable on the command line.
+
+**A wrong step.** The four settings of `security set` were first marked `Together` too, so that a node's `DRIFTLOG_SUPER_USERS` would not come back with `--require-tls`. A test of the fix found that
+`--logins` then silently dropped `DRIFTLOG_REQUIRE_TLS`. They answer different questions, so that was undone.
 
 **Tests.** `cmd/driftlog/environment_test.go`, and `TestOpenDropsNoPartOfAURL`.
 
