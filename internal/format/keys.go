@@ -17,6 +17,7 @@ import (
 //	greeters/ID                              the oldest clients that it has met    only hints
 //	members/NODE, knock                      who is alive                          only hints
 //	epochs/LANE/EPOCH                        open records                          kept forever
+//	opened/LANE                              that the lane has had an owner        kept forever
 //	segments/LANE/EPOCH/SLOT                 segments and seals                    closing seals are kept forever
 //	segments/trials/NODE                     a node's trial of the store           deleted at once
 //	checkpoints/LANE/~EPOCH/~SLOT            checkpoints

@@ -195,3 +195,8 @@ T transactions, H a hang, S security, M memory, P a promise of time, and C a tes
 | [four-tests-by-chance](four-tests-by-chance.md) | Tests of franz-go, Quix Streams, kcat and an upgrade failed by chance |
 | [expired-early](expired-early.md) | The checker did not count a suspension in an event's age |
 | [dropped-coordinator](dropped-coordinator.md) | Metadata took a living coordinator away from a librdkafka producer |
+| [denied-retry](denied-retry.md) | `driftlog produce` called a stored line not stored |
+| [lost-lane](lost-lane.md) | A lane that had lost every object began again at offset 0 |
+| [open-by-default](open-by-default.md) | A node without logins listened anywhere, and only warned |
+| [endless-seek](endless-seek.md) | Seeks by time went on past their deadline |
+| [remade-topic](remade-topic.md) | A Java consumer skips the first events of a topic that is made again |
