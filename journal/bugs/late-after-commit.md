@@ -16,8 +16,7 @@ Only an abort made the coordinator sweep. The design, the model and the simulato
 - A commit that leaves an added place without a part is treated as an abort is: places are swept before they are added again. So the late request stays out even if the next transaction adds the same place. Kafka lets it in.
 - A place whose part was refused is swept too. Otherwise a repeat of its Enlist could succeed while the refusal was on its way.
 
-A transaction that began under an earlier build has no places on record, and keeps the old rule until it ends. If a shard goes from this build to an earlier one and back
-between an Add and its first write, that write is refused, and the producer has to abort.
+A transaction that began under an earlier build has no places on record, and may write anywhere until it ends. [An upgrade](reversed-commit.md#during-an-upgrade) can still cost one.
 
 ## The tests
 

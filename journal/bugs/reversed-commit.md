@@ -61,3 +61,14 @@ It was so before when the Add was lost on its way, dropped after a pause, or ref
 It is new when the coordinator is replaced before the Add is stored. The fault runs have such a client, so their checker now expects that one symptom, where the history shows the lost Add and a fault.
 
 As on Kafka, a stray copy of the committed transaction's own Add still passes for a new transaction's, if it reaches a new owner before the abort does. See [late-after-commit](late-after-commit.md#what-is-left).
+
+## During an upgrade
+
+An independent check of this fix found two cases that it had added. Both are listed as `upgraded-after-an-add`, and neither loses anything.
+
+- An earlier build answers an Add, this build takes over, and the producer aborts before any write. That is refused. The records are just those of a commit whose answer was lost.
+  Accepting it would keep the wrong answer for one transaction of each id, at the very time that every coordinator changes. So the refusal stays.
+- This build ends a transaction, an earlier one answers the next Add, and this build gets the write. That is refused, and so is the abort. The earlier build leaves no trace.
+  A record for each id that an earlier build would delete as it loads could show that it has been there. That was not built.
+
+The same check found that an Add which was put off with CONCURRENT_TRANSACTIONS did not count as a sign of a new transaction. It does now.

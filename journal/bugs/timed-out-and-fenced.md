@@ -1,17 +1,16 @@
-# A producer that aborted after a timeout was fenced for good
+# A producer that aborts after a timeout is fenced for good
 
-**Found by** an independent test of transactions, with kafka-python and aiokafka.
+**This bug is open.** It was found by an independent test of transactions, with kafka-python and aiokafka.
 
 **How it showed.** The abort of a transaction that had timed out succeeded, and the next transaction got PRODUCER_FENCED. The documents say that such a producer goes on. Kafka fences it too.
 
 **The cause.** A timeout raises the epoch, so that the producer cannot commit the rest of its transaction. Without KIP-890 the answer to an abort carries no epoch, and these clients never ask for one.
 
-**The fix.** Such an abort takes the raise back, and the id is then as after any abort: places are swept before they are added. That needs two things to be safe.
+**What was tried.** In 715788e0 such an abort took the raise back, if nobody had been given the new epoch and the abort was not a late one. Both clients then went on.
 
-- Nobody may have been given the new epoch. The id's record says so, in a bit that any InitProducerId clears, as does any save by an earlier build.
-- The abort must not be a late one, of an earlier transaction. It has to pass the same test of its connection as any EndTxn.
+It was undone after an independent reading. A batch that is sent after the timeout is refused, and its client has used up its sequence. In the old epoch that partition then has a gap for good,
+so its later batches are refused too, and aiokafka [commits without them](aiokafka-commits-the-rest.md). To be fenced is the lesser harm. The fix's tests had sent nothing after the timeout.
 
-**The tests.** `TestAProducerThatCannotBeToldANewEpochGoesOnOnceItHasAbortedWhatTimedOut`, `TestALateAbortUndoesNoTimeout` and `TestAnAbortTakesBackNoEpochThatHasBeenGiven`, each with moves between any steps.
-The simulator's producers take this path. The models do not have it.
+**Left to try.** The same, once a refused batch aborts its transaction and a swept partition takes any sequence.
 
-**The cost.** DescribeTransactions may show an epoch that then falls by one.
+**The test.** `TestAProducerThatAsksForNoEpochGoesOnOnceItHasAbortedWhatTimedOut`.

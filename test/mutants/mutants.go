@@ -22,7 +22,7 @@ var suites = []suite{
 	{"Steered", steeringMutants}, {"Believes", beliefMutants},
 	{"Unserved", unservedMutants}, {"", outdatedMutants},
 	{"Promises", mutants}, {"Atomic", partMutants}, {"Atomic", transactionMutants}, {"LastValue", compactionMutants}, {"", unsimulatedMutants}, {"", lossMutants},
-	{"", earlyProducerMutants},
+	{"", earlyProducerMutants}, {"", placeMutants},
 	{"", virtualMutants},
 }
 

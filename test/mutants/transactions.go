@@ -99,7 +99,7 @@ var transactionMutants = []mutant{
 	},
 	{
 		name: "transactions, rule 8: take EndTxn from an old connection", file: "coordinator/transaction/requests.go",
-		text: "case !r.passes(t, on):",
+		text: "case !r.SentOnce && !t.gate.Pass(on, m.config.Now()):",
 		with: "case false:",
 	},
 	{
@@ -181,5 +181,29 @@ var earlyProducerMutants = []mutant{
 		name: "transactions, rule 7: enlist the next transaction's part before the markers are committed", file: "coordinator/transaction/parts.go",
 		text: "if !t.marked() {",
 		with: "if false {",
+	},
+}
+
+// These need a producer that gives up on a request and commits, or aborts a commit, or an earlier build. The simulator has none of those.
+var placeMutants = []mutant{
+	{
+		name: "transactions: take an abort after a commit for an empty transaction's", file: "coordinator/transaction/requests.go",
+		text: "t.movedOn && wish == aborted",
+		with: "wish == aborted",
+	},
+	{
+		name: "transactions: sweep nothing after a commit that lacks a part", file: "coordinator/transaction/requests.go",
+		text: " || t.awaitsWrite()",
+		with: "",
+	},
+	{
+		name: "transactions: enlist a part from a place that was not added", file: "coordinator/transaction/places.go",
+		text: "t.addsUnknown && !t.needsSweep(p)",
+		with: "!t.needsSweep(p)",
+	},
+	{
+		name: "transactions: overlook an earlier build's abort", file: "coordinator/transaction/places.go",
+		text: "t.addsUnknown && !t.needsSweep(p)",
+		with: "t.addsUnknown",
 	},
 }

@@ -103,8 +103,6 @@ type id struct {
 	tainted bool
 	// addsUnknown says that an earlier build may have answered AddRequests of this transaction, and those record nothing.
 	addsUnknown bool
-	// lapsed says that a timeout has raised the epoch, and that no producer has been given the new one.
-	lapsed bool
 
 	parts map[part.Name]*enlistment
 	// added has the transaction's places. One that a waiter waits for becomes true once its record is committed.

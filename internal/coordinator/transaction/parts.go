@@ -55,9 +55,7 @@ func (m *machine) hear(message part.Message) {
 	case kind == part.Closed:
 		t.forget(e)
 	case kind == part.Open && e.outcome == undecided && e.checked:
-		gate := t.gate // which an abort must still pass
 		t.fence()
-		t.lapsed, t.gate = true, gate
 		t.save()
 	}
 }

@@ -26,10 +26,11 @@ func (r AddRequest) apply(m *machine, ticket shard.Ticket, on part.Connection) e
 		return err
 	case t.gate.LeftBehind(on):
 		return deputy.ErrOldConnection
+	}
+	switch t.movedOn = true; {
 	case !t.marked():
 		return kerr.ConcurrentTransactions
-	}
-	if t.movedOn = true; m.overworked(t) {
+	case m.overworked(t):
 		return kerr.CoordinatorLoadInProgress
 	}
 	var unswept []part.Place
@@ -58,7 +59,7 @@ func (r AddRequest) apply(m *machine, ticket shard.Ticket, on part.Connection) e
 // overhear is for a request that is too old to be carried out. If it followed the last EndRequest on one connection, it
 // still shows that the producer has had that answer. librdkafka does not repeat an AddRequest once it has begun to abort.
 func (r AddRequest) overhear(m *machine, on part.Connection) {
-	if t := m.ids[r.ID]; t.admit(r.From) == nil && t.gate.Carries(on) && t.marked() {
+	if t := m.ids[r.ID]; t.admit(r.From) == nil && t.gate.Carries(on) {
 		t.movedOn = true
 	}
 }

@@ -210,6 +210,24 @@ func TestAnEmptyTransactionAbortsThoughAPauseHasCostItItsAddRequest(t *testing.T
 	answer(r, r.end(p, abort))
 }
 
+// A new owner may have to ask again for markers that its predecessor knew to be committed.
+func TestAnEmptyTransactionAbortsThoughItsAddRequestWasPutOff(t *testing.T) {
+	r := newRig(t)
+	p := r.start()
+	r.enlist(p, a)
+	ended := r.end(p, commit)
+	r.chain.flush()
+	r.say(part.Closed, p, a)
+	wantReady(r, ended, true)
+	r.sent = nil
+	r.takeOver()
+	r.connect()
+	wantRefusal(r, r.add(p, a), kerr.ConcurrentTransactions)
+	ended = r.end(p, abort)
+	r.finish(part.Commit, p, a)
+	answer(r, ended)
+}
+
 // No owner can tell this from a producer that has missed its commit's answer.
 func TestAnEmptyTransactionAbortsThoughItsAddRequestWasLost(t *testing.T) {
 	r := newRig(t)
@@ -298,4 +316,34 @@ func TestAPlaceOfATransactionThatAnEarlierBuildHasEndedIsDropped(t *testing.T) {
 	r.takeOver()
 	r.finish(part.Commit, p, placeholder(a.Place))
 	wantEqual(r, len(r.stored), 1)
+}
+
+func TestAfterAnEarlierBuildsAbortOnlyASweptPlaceHasAPart(t *testing.T) {
+	r := newRig(t)
+	p := r.aborted()
+	r.machines.Tell(home, func(m *machine) {
+		m.ids[ledger].addsUnknown = true
+		m.ids[ledger].markSwept(b.Place)
+	})
+	r.wantKeptOut(p, partAt(0, 2))
+	r.enlist(p, b)
+}
+
+// An earlier build has answered the AddRequest, which leaves the records as they were.
+func TestATransactionOutlivesAnUpgradeBetweenItsAddAndItsFirstWrite(t *testing.T) {
+	r := newRig(t)
+	p := r.committed()
+	r.takeOver()
+	r.say(part.Inquire, p, b)
+	if r.chain.flush(); r.sent[0].Kind == part.Unexpected {
+		known.Shows(t, "upgraded-after-an-add", "after this build's commit, its write is refused")
+	}
+	r.stored[string((&id{name: ledger}).beginKey(idRecord).Buf)] = earlierID(p)
+	r.takeOver()
+	r.connect()
+	if _, err := outcomeOf(r, r.end(p, abort)); err == kerr.InvalidTxnState {
+		known.Shows(t, "upgraded-after-an-add", "its abort gets %v", err)
+	} else if err != nil {
+		t.Fatal(err)
+	}
 }

@@ -33,8 +33,8 @@ const recordVersion = 1
 // They take the two for a date to come, and so start the timeout again, as they did while the time was unknown.
 const dateBits, ranGrain = 43, 10 * time.Millisecond
 
-// These are bits above an id's last use, for the same reason. Earlier builds take that for a date to come, and clear them when they next save the id.
-const recordsAdds, hasLapsed = 1 << 40, 1 << 41
+// recordsAdds is a bit above an id's last use, for the same reason. Earlier builds take that for a date to come, and clear it when they next save the id.
+const recordsAdds = 1 << 40
 
 // placeholder names the record of an added place. Earlier builds take it for a part that never landed, and drop it with its transaction.
 func placeholder(p part.Place) part.Name { return part.Name{Place: p, First: 1<<62 - 1} }
@@ -96,14 +96,11 @@ func (t *id) save() {
 	e.Uint(uint64(t.last))
 	e.Uint(uint64(t.serial))
 	e.Uint(uint64(t.timeout.Milliseconds()))
-	use := uint64(t.usedAt)
-	if !t.addsUnknown {
-		use |= recordsAdds
+	if t.addsUnknown {
+		e.Uint(uint64(t.usedAt))
+	} else {
+		e.Uint(uint64(t.usedAt) | recordsAdds)
 	}
-	if t.lapsed {
-		use |= hasLapsed
-	}
-	e.Uint(use)
 	e.Bool(t.tainted)
 	t.put(e.Buf)
 }
@@ -118,7 +115,7 @@ func (t *id) load(d *format.Decoder) {
 	t.current, t.previous, t.lastEpoch = decodeEpoch(d), decodeEpoch(d), decodeEpoch(d)
 	t.last, t.serial = outcome(d.UintUpTo(uint64(fenced))), d.Uint62()
 	t.timeout, t.usedAt, t.tainted = time.Duration(d.Uint31())*time.Millisecond, d.Uint62(), d.Bool()
-	t.usedAt, t.addsUnknown, t.lapsed = t.usedAt&^(recordsAdds|hasLapsed), t.usedAt&recordsAdds == 0, t.usedAt&hasLapsed != 0
+	t.usedAt, t.addsUnknown = t.usedAt&^recordsAdds, t.usedAt&recordsAdds == 0
 }
 
 func (t *id) savePart(e *enlistment) { t.machine.state.Put(t.partKey(e.name), encodePart(e)) }

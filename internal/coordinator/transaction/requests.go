@@ -55,7 +55,7 @@ func (r InitRequest) apply(m *machine, ticket shard.Ticket, _ part.Connection) e
 	case r.From != t.previous:
 		return kerr.ProducerFenced
 	}
-	t.giveEpoch(r.Spare)
+	t.rollOver(r.Spare)
 	t.save()
 	t.answerOnceMarked(ticket)
 	return nil
@@ -99,7 +99,7 @@ func (r EndRequest) apply(m *machine, ticket shard.Ticket, on part.Connection) e
 		wish = committed
 	}
 	if t != nil && r.From != NoEpoch && r.From == t.previous && r.From == t.lastEpoch {
-		return r.repeat(t, ticket, wish, on)
+		return r.repeat(t, ticket, wish)
 	}
 	switch err := t.admit(r.From); {
 	case err != nil:
@@ -109,14 +109,14 @@ func (r EndRequest) apply(m *machine, ticket shard.Ticket, on part.Connection) e
 	case r.OwnEpoch:
 		t.end(wish)
 		t.raiseEpoch()
-		t.giveEpoch(r.Spare)
+		t.rollOver(r.Spare)
 		if t.save(); t.marked() { // it wrote nothing, so it need not take one of the id's few places for waiters
 			m.state.Reply(shard.Reply{Ticket: ticket, Answer: t.current})
 		} else {
 			t.answerOnceMarked(ticket)
 		}
 		return nil
-	case !r.passes(t, on):
+	case !r.SentOnce && !t.gate.Pass(on, m.config.Now()):
 		return deputy.ErrOldConnection
 	case t.reverses(wish):
 		return kerr.InvalidTxnState
@@ -131,13 +131,8 @@ func (r EndRequest) apply(m *machine, ticket shard.Ticket, on part.Connection) e
 	return nil
 }
 
-// passes reports whether the request cannot be one that its producer has given up on.
-func (r EndRequest) passes(t *id, on part.Connection) bool {
-	return r.SentOnce || t.gate.Pass(on, t.machine.config.Now())
-}
-
 // repeat answers for a transaction whose epoch has ended since.
-func (r EndRequest) repeat(t *id, ticket shard.Ticket, wish outcome, on part.Connection) error {
+func (r EndRequest) repeat(t *id, ticket shard.Ticket, wish outcome) error {
 	switch {
 	case t.last == fenced && wish == committed:
 		return kerr.ProducerFenced
@@ -145,14 +140,8 @@ func (r EndRequest) repeat(t *id, ticket shard.Ticket, wish outcome, on part.Con
 		return kerr.InvalidTxnState
 	case t.machine.overworked(t):
 		return kerr.CoordinatorLoadInProgress
-	case r.NeedsSpare(), r.OwnEpoch && t.lapsed:
-		t.giveEpoch(r.Spare)
-		t.save()
-	case t.lapsed && !r.passes(t, on):
-		return deputy.ErrOldConnection
-	case t.lapsed:
-		// The answer cannot carry the new epoch. That was only to keep the producer from committing the rest, and now it has aborted.
-		t.current, t.previous, t.last, t.lapsed, t.tainted = t.previous, NoEpoch, aborted, false, true
+	case r.NeedsSpare():
+		t.rollOver(r.Spare)
 		t.save()
 	}
 	t.answerOnceMarked(ticket)
@@ -214,11 +203,8 @@ func (t *id) raiseEpoch() {
 	t.tainted, t.gate = false, part.Gate{}
 }
 
-// giveEpoch comes before the current epoch is given to a producer.
-func (t *id) giveEpoch(spare int64) {
-	if t.lapsed {
-		t.lapsed, t.gate = false, part.Gate{}
-	}
+// rollOver comes before the current epoch is given to a producer.
+func (t *id) rollOver(spare int64) {
 	if t.current.Number == spentEpoch {
 		t.current = Epoch{spare, 0}
 	}
