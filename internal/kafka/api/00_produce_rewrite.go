@@ -60,13 +60,13 @@ func (p *produce) findOriginalTimes() {
 	defer cancel()
 	for i := range p.partitions {
 		if a := p.partitions[i].Append; a != nil && lacksAppendTime(*a) {
-			p.partitions[i].originalTime = p.conn.appendTimeAt(ctx, a.Partition, a.Offset)
+			p.partitions[i].originalTime = p.conn.appendTimeAt(ctx, a.Partition, a.Offset, a.Batch.Count())
 		}
 	}
 }
 
 // appendTimeAt returns 0 if the batch has none, or is not to be had.
-func (c *conn) appendTimeAt(ctx context.Context, partition format.Partition, offset int64) int64 {
+func (c *conn) appendTimeAt(ctx context.Context, partition format.Partition, offset int64, count int32) int64 {
 	for ctx.Err() == nil {
 		reads := []lane.Read{{Partition: partition, LeaderEpoch: lane.AnyLeaderEpoch, Offset: offset, MaxBytes: 1, Consumer: c.id}}
 		changed := c.server.backend.Reader.Read(ctx, reads, 1)
@@ -74,10 +74,7 @@ func (c *conn) appendTimeAt(ctx context.Context, partition format.Partition, off
 			break
 		}
 		if len(reads[0].Batches) > 0 {
-			if original := batch.First(reads[0].Batches[0]); original.LogAppendTime() {
-				return original.MaxTimestamp()
-			}
-			break
+			return appendTimeIn(batch.First(reads[0].Batches[0]), offset, count)
 		}
 		select { // this node's copy may be a little behind the owner's ack
 		case <-changed:
@@ -85,6 +82,19 @@ func (c *conn) appendTimeAt(ctx context.Context, partition format.Partition, off
 		}
 	}
 	return 0
+}
+
+// appendTimeIn returns 0 unless the batch has one of some events. A cleaned batch also covers the gap before it, whose events had other times.
+func appendTimeIn(b batch.Batch, offset int64, count int32) int64 {
+	if !b.LogAppendTime() {
+		return 0
+	}
+	if hasGaps := b.NextOffset()-b.BaseOffset() > int64(b.Count()); hasGaps {
+		if event, found := batch.Search(b, offset, 0); !found || event.Offset >= offset+int64(count) {
+			return 0
+		}
+	}
+	return b.MaxTimestamp()
 }
 
 // appendTime is for the reply, whose outcome is err.

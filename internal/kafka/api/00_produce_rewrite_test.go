@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/twmb/franz-go/pkg/kerr"
+	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"driftlog/internal/batch"
 	"driftlog/internal/batch/batchtest"
@@ -58,4 +59,18 @@ func TestAConsumerThatCannotReadZstdIsToldSo(t *testing.T) {
 	c.append(eventOf(10))
 	expectCode(t, "v9", c.fetch(fetchRequestAt(9, 0))[0].ErrorCode, kerr.UnsupportedCompressionType)
 	expectCode(t, "v10", c.fetch(fetchRequestAt(10, 0))[0].ErrorCode, nil)
+}
+
+func TestTheRetryOfACleanedBatchGetsNoOtherEventsAppendTime(t *testing.T) {
+	const appended = batchtest.FirstTimestamp
+	draft := batchtest.Draft(kmsg.Record{OffsetDelta: 2})
+	draft.LastOffsetDelta = 2
+	cleaned := batch.Batch(batchtest.Seal(draft))
+	cleaned.AskForAppendTime()
+	cleaned.SetMaxTimestamp(appended)
+	for offset, want := range []int64{0, appended, appended} {
+		if got := appendTimeIn(cleaned, int64(offset), 2); got != want {
+			t.Errorf("the two events from offset %d get the time %d, want %d", offset, got, want)
+		}
+	}
 }
