@@ -13,8 +13,8 @@ import (
 
 var (
 	// The successes of notableKeys are recorded too.
-	notableKeys = []kmsg.Key{kmsg.InitProducerID, kmsg.AddPartitionsToTxn, kmsg.EndTxn, kmsg.ConsumerGroupHeartbeat}
-	featureKeys = append([]kmsg.Key{kmsg.Produce, kmsg.AddOffsetsToTxn, kmsg.TxnOffsetCommit}, notableKeys...)
+	notableKeys = []kmsg.Key{kmsg.InitProducerID, kmsg.AddPartitionsToTxn, kmsg.AddOffsetsToTxn, kmsg.EndTxn, kmsg.ConsumerGroupHeartbeat}
+	featureKeys = append([]kmsg.Key{kmsg.Produce, kmsg.TxnOffsetCommit}, notableKeys...)
 )
 
 func (t *tap) awaitCodes(key kmsg.Key, version int16, correlation int32, client string) {

@@ -13,23 +13,31 @@ import (
 const abortAfterALostAdd = "abort-after-a-lost-add"
 
 // lostItsAdd has that bug's symptom. librdkafka aborted the transaction that follows a commit, and a node answered INVALID_TXN_STATE.
-// It had sent AddPartitionsToTxn, and a fault had kept each of those from a coordinator, or its answer from the client.
+// It had sent only AddPartitionsToTxn, and each of those went unserved during a fault. That may be another node's, since any node passes requests on.
 func (f *features) lostItsAdd(t *transaction) bool {
 	if !strings.Contains(t.Client, "-librdkafka-") || t.asked() || t.before == nil || t.before.Conn != t.Conn ||
-		t.before.end.Outcome != history.WasCommitted || !strings.Contains(t.end.Text, kerr.InvalidTxnState.Message) {
+		t.before.end.Outcome != history.WasCommitted || !strings.Contains(t.end.Text, kerr.InvalidTxnState.Message) ||
+		slices.ContainsFunc(t.writes, func(w *write) bool { return w.ackedAt > 0 }) {
 		return false
 	}
-	var lost, refused bool
+	refusal := slices.IndexFunc(t.answers, func(e history.Entry) bool { return e.Text == "EndTxn" && e.Code == kerr.InvalidTxnState.Code })
+	if refusal < 0 {
+		return false
+	}
+	var lost bool
 	for _, e := range t.answers {
-		if refused = refused || e.Text == "EndTxn" && e.Code == kerr.InvalidTxnState.Code; e.Text != "AddPartitionsToTxn" {
+		if e.Text == "AddOffsetsToTxn" {
+			return false
+		} else if e.Text != "AddPartitionsToTxn" {
 			continue
 		}
-		unserved := slices.Contains([]int16{history.NoAnswer, kerr.NotCoordinator.Code, kerr.CoordinatorNotAvailable.Code}, e.Code)
 		lately := span{e.Asked - recovery, e.At}
 		isFelt := func(f *fault) bool { return f.effect != history.Down || f.outer.from >= lately.from || f.node == "" } // a node may stay dead
-		if lost = unserved && f.conditions.any(lately, isFelt); !lost {
+		if lost = slices.Contains(unservedCodes, e.Code) && e.Asked <= t.answers[refusal].Asked && f.conditions.any(lately, isFelt); !lost {
 			return false
 		}
 	}
-	return lost && refused
+	return lost
 }
+
+var unservedCodes = []int16{history.NoAnswer, kerr.NotCoordinator.Code, kerr.CoordinatorNotAvailable.Code, kerr.CoordinatorLoadInProgress.Code}

@@ -32,8 +32,12 @@ func TestOnlyAnAbortAfterALostAddIsAnExpectedFailure(t *testing.T) {
 		t.Errorf("%v:\n%s", report.Err(), text(report))
 	}
 	for name, doctor := range map[string]func(story){
-		"another library":          func(h story) { maps.Copy(h, lostAddStory("payer-java-1")) },
-		"the add succeeded":        func(h story) { h["add"].Code = 0 },
+		"another library":    func(h story) { maps.Copy(h, lostAddStory("payer-java-1")) },
+		"the add succeeded":  func(h story) { h["add"].Code = 0 },
+		"the add came later": func(h story) { h["add"].Asked, h["add"].At = s(145.2), s(145.5) },
+		"offsets were added": func(h story) {
+			h.add(history.Entry{Kind: history.Answered, Asked: s(143.05), At: s(143.08), Client: client, Text: "AddOffsetsToTxn"})
+		},
 		"no add was sent":          func(h story) { h.drop("add") },
 		"no fault":                 func(h story) { h.drop("freeze owner"); h.drop("thaw owner") },
 		"no node refused":          func(h story) { h.drop("abort") },

@@ -50,7 +50,7 @@ const (
 	Scanned  Kind = "scanned"  // a reader went from Offset to the position in Value, and got Events at Offsets
 	Stable   Kind = "stable"   // ListOffsets gave the end in Value, and then the stable offset in Offset
 	GroupAt  Kind = "group-at" // OffsetFetch gave Offset; with Uncommitted, it was not asked to wait for transactions
-	Answered Kind = "answered" // the request named in Text, at version Value, got Code; of successes, only those of AddPartitionsToTxn, EndTxn, InitProducerId and ConsumerGroupHeartbeat
+	Answered Kind = "answered" // the request named in Text, at version Value, got Code; of successes, only those of AddPartitionsToTxn, AddOffsetsToTxn, EndTxn, InitProducerId and ConsumerGroupHeartbeat
 
 	Deleting Kind = "deleting"  // Node is about to be sent a DeleteRecords up to Offset
 	Deleted  Kind = "deleted"   // Node acknowledged a DeleteRecords up to Value, and gave Offset as the start
