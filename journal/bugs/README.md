@@ -200,3 +200,10 @@ T transactions, H a hang, S security, M memory, P a promise of time, and C a tes
 | [open-by-default](open-by-default.md) | A node without logins listened anywhere, and only warned |
 | [endless-seek](endless-seek.md) | Seeks by time went on past their deadline |
 | [remade-topic](remade-topic.md) | A Java consumer skips the first events of a topic that is made again |
+| [seek-stops-at-a-marker](seek-stops-at-a-marker.md) | A seek by time stopped at a transaction's marker |
+| [plain-batch-in-a-transaction](plain-batch-in-a-transaction.md) | A plain batch was taken inside its producer's open transaction |
+| [retry-time-after-cleaning](retry-time-after-cleaning.md) | The retry of a cleaned batch got another event's append time |
+| [timed-out-and-fenced](timed-out-and-fenced.md) | A producer that aborts after a timeout is fenced for good (open) |
+| [old-retry-append-time](old-retry-append-time.md) | An old retry is refused under LogAppendTime (open) |
+| [kafkajs-overlapping-sends](kafkajs-overlapping-sends.md) | The refusal after an abort reorders KafkaJS's sends, and fails old Sarama's (open) |
+| [aiokafka-commits-the-rest](aiokafka-commits-the-rest.md) | aiokafka commits half a transaction (open) |

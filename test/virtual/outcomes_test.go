@@ -24,6 +24,8 @@ type scriptedPayer struct {
 	cluster *virtual.Cluster
 	id      int64
 	epoch   int16
+
+	eventBytes int
 }
 
 func startPayer(t *testing.T, c *virtual.Cluster) *scriptedPayer {
@@ -89,7 +91,7 @@ func (p *scriptedPayer) write(partition, sequence int32, want error) {
 
 func (p *scriptedPayer) produce(partition, sequence int32) (code func() int16, _ error) {
 	const transactionalFlag = 0x10
-	b := batchtest.Draft(kmsg.Record{Value: []byte("payment")})
+	b := batchtest.Draft(kmsg.Record{Value: make([]byte, p.eventBytes)})
 	b.Attributes, b.ProducerID, b.ProducerEpoch, b.FirstSequence = transactionalFlag, p.id, p.epoch, sequence
 	topics, err := p.Admin().ListTopics(p.t.Context(), "payments")
 	if err != nil {
@@ -185,6 +187,39 @@ func TestALaterBatchThatWasGivenUpBeforeACommitJoinsNoLaterTransaction(t *testin
 		p.add(0)
 		if code, err := abandoned.produce(0, 1); err == nil && code() == 0 {
 			known.Shows(t, "late-after-a-commit", "the batch is acknowledged")
+		}
+	})
+}
+
+// KafkaJS keeps its connections through an abort, and lets its next send overtake one that has failed. Sarama 1.38 cannot retry at all.
+func TestTheBatchAfterAnAbortIsTakenAtItsFirstTry(t *testing.T) {
+	virtual.Run(t, func(t *testing.T, c *virtual.Cluster) {
+		p := startPayer(t, c)
+		p.add(0)
+		p.write(0, 0, nil)
+		p.end(kgo.TryAbort, nil)
+		p.add(0)
+		if code, err := p.produce(0, 1); err != nil || code() != 0 {
+			known.Shows(t, "kafkajs-overlapping-sends", "it has to be sent again")
+			known.Shows(t, "old-sarama-after-an-abort", "it has to be sent again")
+		}
+		p.write(0, 1, nil)
+	})
+}
+
+// aiokafka commits whatever has become of its batches.
+func TestATransactionThatHasLostABatchDoesNotCommit(t *testing.T) {
+	virtual.Run(t, func(t *testing.T, c *virtual.Cluster) {
+		p := startPayer(t, c)
+		p.add(0, 1)
+		p.write(0, 0, nil)
+		p.eventBytes = 2 << 20
+		p.write(1, 0, kerr.MessageTooLarge)
+		r, err := (&kmsg.EndTxnRequest{TransactionalID: "payer", ProducerID: p.id, ProducerEpoch: p.epoch, Commit: true}).RequestWith(t.Context(), p)
+		if err != nil {
+			t.Fatal(err)
+		} else if r.ErrorCode == 0 {
+			known.Shows(t, "aiokafka-commits-the-rest", "the commit succeeds")
 		}
 	})
 }

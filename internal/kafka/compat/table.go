@@ -450,7 +450,7 @@ var table = []workaround{
 	{
 		name: "keep-transaction-connection", affects: []releases{kafkaJS.all()},
 		problem: "A transactional producer repeats neither EndTxn nor TxnOffsetCommit if its connection is closed, as Driftlog does after an abort or a change of coordinator.",
-		remedy: "TxnOffsetCommit v1 gets NOT_COORDINATOR instead, once. EndTxn is taken on any connection if the `clientId` contains `kafkajs`, as the default does: " +
+		remedy: "TxnOffsetCommit v1 gets UNKNOWN_TOPIC_OR_PARTITION instead, the only code that it retries. EndTxn is taken on any connection if the `clientId` contains `kafkajs`, as the default does: " +
 			"keep that in the name, or a commit may fail after a takeover or a move.",
 		code: "kafka/compat/transactions.go", journal: "coordinating-transactions.md#clients",
 	},
