@@ -43,3 +43,4 @@ a lane whose owner is reachable. A true successor has sealed the chain, so the o
 - A node waits up to about 5 s for a peer that has answered, or it would start alone and race nobody. A node on a fresh copy always waits that long.
 - A new node cannot link to a node that the store does not serve, unless a third node knows both. If that one was the only node, it cannot send its clients to the new one until its store is back.
 - Sites that replicate more than 13 s late are no longer found unsafe. Each node warns that the other seems to use another bucket.
+- A crash or an outage during a trial can leave a nonce of a few dozen bytes under `probe/`, as it can the keys of a race.

@@ -16,4 +16,4 @@ The first version took a failed get of the mark for its absence, and an independ
 
 **Cost.** A second get every 2 s while the record is missing.
 
-**What is left.** A node still stops if its cluster is older than marks. It cannot then rule out an emptied bucket, in which it would lose what it acknowledges.
+**What is left.** Until they restart, nodes that began with different secrets give an unknown user different salts. A node still stops if its cluster is older than marks. It cannot then rule out an emptied bucket, in which it would lose what it acknowledges.

@@ -9,8 +9,10 @@
 **Fix.** What neither of the machine's clocks explains of a date counts as skew, so things are stamped by the later time and expire by the earlier.
 Doubting such a date would have stopped all expiry for one gateway with a poor clock. Going by the monotonic clock alone would have taken a short suspend for a jump.
 
-**Tests.** `TestADateThatIsBrieflyAheadEndsNothingEarly`, and `TestAShortSuspendPutsNoDateInDoubt`. The first caught a first version, which renewed its anchor during the jump.
+A review of that fix found the mirror case: a date that was a little behind stamped packs, which then expired early once it was right. That counts as skew too.
 
-**Cost.** After a lasting step forward, things expire that much late for up to two hours, and a takeover starts a transaction's time again.
+**Tests.** `TestADateThatIsALittleBehindStampsNothingEarly`, `TestADateThatIsBrieflyAheadEndsNothingEarly`, and `TestAShortSuspendPutsNoDateInDoubt`. The second caught a first version, which renewed its anchor during the jump.
+
+**Cost.** After a lasting step, things expire that much late for up to two hours, and a takeover starts a transaction's time again.
 
 **What is left.** A jump of up to 3 s is believed, as is one to the machine's own time, and one that is under way when a node starts.

@@ -32,7 +32,7 @@ func (d *Driver) Earliest() time.Time {
 	return d.Skew().Earliest(now)
 }
 
-// Skew is zero unless the store's clock has jumped ahead, or was not this machine's at the start and nothing has borne it out since.
+// Skew is zero unless the store's clock has jumped, or was not this machine's at the start and nothing has borne it out since.
 func (d *Driver) Skew() store.Skew {
 	if b, has := d.bucket.(dated); has {
 		return b.Clock().Skew()

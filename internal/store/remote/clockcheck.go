@@ -18,7 +18,7 @@ const (
 	jumpSettles = time.Hour
 	// Two clocks may drift apart by store.MaxDateAge in each driftInterval.
 	driftInterval = time.Hour
-	// A date may seem to be maxLead ahead only because the anchor's was cut to a second, and took time to arrive.
+	// A date may seem to be maxLead off only because dates are cut to a second, and take time to arrive.
 	maxLead = 3 * store.DateGrain
 )
 
@@ -53,9 +53,12 @@ func (a anchor) bearsOut(date time.Time, sent, answered moment) bool {
 	return !a.date.IsZero() && a.at(sent).Sub(date) <= store.MaxDateAge && date.Sub(a.at(answered)) <= store.MaxDateAge
 }
 
-// lead is how far a date is ahead of all that this machine's clocks explain. Only the wall clock counts a suspend.
-func (a anchor) lead(date time.Time, m moment) store.Skew {
-	if lead := min(date.Sub(a.at(m)), date.Sub(m.wall)-a.ahead); lead > maxLead {
+// lead is how far a date is ahead of all that this machine's clocks explain, and negative if it is behind. Only the wall clock counts a suspend.
+func (a anchor) lead(date time.Time, sent, answered moment) store.Skew {
+	if lead := min(date.Sub(a.at(answered)), date.Sub(answered.wall)-a.ahead); lead > maxLead {
+		return store.Skew(lead)
+	}
+	if lead := date.Sub(a.at(sent)); lead < -maxLead {
 		return store.Skew(lead)
 	}
 	return 0
@@ -76,7 +79,7 @@ type ClockCheck struct {
 	complainAt       time.Duration
 	// skew is from when the store's clock was first believed, until this machine's or a peer bears that out.
 	skew store.Skew
-	// lead is how far the date has jumped ahead, by too little to be doubted.
+	// lead is how far the date has jumped, by too little to be doubted.
 	lead store.Skew
 }
 
@@ -96,7 +99,7 @@ func (c *ClockCheck) hear(clock *storeClock, sent, answered moment) {
 	}
 	// A date that is the machine's own time is more likely right than the anchor.
 	if c.lead = 0; !c.doubted && !c.believed.date.IsZero() && date.Sub(answered.wall).Abs() > maxLead {
-		c.lead = c.believed.lead(date, answered)
+		c.lead = c.believed.lead(date, sent, answered)
 	}
 	warn := c.skew != 0 && !skewed
 	complain := c.doubted && answered.elapsed >= c.complainAt
@@ -126,7 +129,7 @@ func (c *ClockCheck) believes(sent, answered moment) bool {
 		}
 	case c.believed.bearsOut(c.date, sent, answered):
 		due := driftInterval
-		if c.believed.lead(c.date, answered) > 0 {
+		if c.believed.lead(c.date, sent, answered) != 0 {
 			due += jumpSettles
 		}
 		prompt = prompt && answered.elapsed-c.believed.elapsed >= due
@@ -165,7 +168,7 @@ func (c *ClockCheck) latest(now moment) time.Time {
 	other := c.skew.Latest(c.believed.at(now)).Add(store.MaxDateAge)
 	switch {
 	case !c.doubted:
-		return c.skew.Latest(c.date)
+		return cmp.Or(c.skew, c.lead).Latest(c.date)
 	case c.believed.date.IsZero():
 		other = now.wall
 	case min(c.date.Sub(now.wall), c.date.Sub(other)) > maxStandstill:
@@ -177,7 +180,7 @@ func (c *ClockCheck) latest(now moment) time.Time {
 	return other
 }
 
-// Skew is zero once this machine or a peer has borne the store's clock out, unless that has since jumped ahead.
+// Skew is zero once this machine or a peer has borne the store's clock out, unless that has since jumped.
 func (c *ClockCheck) Skew() store.Skew {
 	c.mu.Lock()
 	defer c.mu.Unlock()

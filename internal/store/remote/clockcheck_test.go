@@ -141,3 +141,22 @@ func TestAShortSuspendPutsNoDateInDoubt(t *testing.T) {
 		now.wall = now.wall.Add(50 * time.Second)
 	}
 }
+
+func TestADateThatIsALittleBehindStampsNothingEarly(t *testing.T) {
+	start := time.Date(2030, time.January, 1, 0, 0, 0, 0, time.UTC)
+	for _, jumpAt := range []time.Duration{time.Minute, driftInterval - time.Minute} {
+		var c ClockCheck
+		var clock storeClock
+		var behind time.Duration
+		for at := time.Duration(0); at < jumpAt+2*time.Minute; at += time.Second {
+			if at == jumpAt {
+				behind = 55 * time.Second
+			}
+			now := moment{start.Add(at), at}
+			clock.note(now.wall.Add(-behind))
+			if c.hear(&clock, now, now); now.wall.Sub(c.latest(now)) > maxLead {
+				t.Fatalf("%v after the jump, a stamp is %v early", at-jumpAt, now.wall.Sub(c.latest(now)))
+			}
+		}
+	}
+}
