@@ -49,10 +49,11 @@ Each one's test failed on 5b3c11be's code before the fix was ported. [The list o
 
 ## Its bugs
 
-It has those of 5b3c11be that are not named above, and these of its own. All but the last two have files in its test/known/bugs.
+It has those of 5b3c11be that are not named above, and these of its own. All but the last three have files in its test/known/bugs.
 
 - A recovery can make a consumer skip events (`outlives-a-recovery`), or miss an old pack (`recovered-without-a-pack`).
 - An abort of a committed transaction is accepted after a freeze too (`abort-of-a-commit`).
 - Four stalls behind doors, and `busy-partitions`.
+- [A commit that makes way can land after the next](../bugs/refused-commit-lands.md).
 - A door that is past its limit of connections can fail appends.
 - Small new clusters begin with half their lanes, and probably meet `late-batch` sooner.

@@ -23,9 +23,9 @@ type Origin struct {
 	// Connection is set only for the requests that a tenant judges by it. At an owner it is on that node's clock.
 	Connection part.Connection
 
-	mu      sync.Mutex
-	closed  bool
-	charges []func()
+	mu               sync.Mutex
+	closed, passedOn bool
+	charges          []func()
 }
 
 // Close says that the client has had its answer. What is still held is dropped, and the owners' answers are charged no more.
@@ -36,6 +36,23 @@ func (o *Origin) Close() {
 		release()
 	}
 	o.closed, o.charges = true, nil
+}
+
+// Withdraw drops what is still held, so that the client can be refused early. It reports false, and does
+// nothing, once a request has gone to another node: that one could take effect after the client's next.
+func (o *Origin) Withdraw() bool {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.closed = o.closed || !o.passedOn
+	return !o.passedOn
+}
+
+// passOn reports whether a request may go to another node, and then rules Withdraw out.
+func (o *Origin) passOn() bool {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.passedOn = o.passedOn || !o.closed
+	return !o.closed
 }
 
 // keep leaves a charge standing until Close.

@@ -196,6 +196,10 @@ func (r *Router) dispatch(q *queue, e *errand) bool {
 	if !l.ready() || !q.mayUse(l) || owner.CatalogSlots < e.catalogSlots {
 		return false
 	}
+	if !e.origin.passOn() {
+		e.refuse()
+		return true
+	}
 	if q.link != l {
 		q.link, q.out = l, 0
 	}

@@ -43,12 +43,12 @@ func replyWhenStored[Answer any](s *Server, c *call, pending shard.Pending[Answe
 		return
 	}
 	c.RaiseCharge(c.Charged() + goroutineBytes)
-	blocksReads := c.blocksReads()
+	blocksReads, origin := c.blocksReads(), c.shardOrigin()
 	go func() {
 		ctx, cancel := c.conn.storeContext()
 		defer cancel()
 		if blocksReads != nil {
-			defer makeWay(ctx, blocksReads, cancel).Stop()
+			defer makeWay(ctx, blocksReads, origin, cancel).Stop()
 		}
 		c.reply(respond(pending.Wait(ctx)))
 	}()
@@ -67,11 +67,13 @@ func (c *call) blocksReads() <-chan struct{} {
 
 // makeWay gives up early on a call that is late and blocks reads. Replies leave in order, so
 // otherwise a group whose own lane cannot write would read none of the others' partitions either.
-func makeWay(ctx context.Context, blocksReads <-chan struct{}, giveUp func()) *time.Timer {
+func makeWay(ctx context.Context, blocksReads <-chan struct{}, origin *deputy.Origin, giveUp func()) *time.Timer {
 	return time.AfterFunc(timing.Brief, func() {
 		select {
 		case <-blocksReads:
-			giveUp()
+			if origin.Withdraw() {
+				giveUp()
+			}
 		case <-ctx.Done():
 		}
 	})
