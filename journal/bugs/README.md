@@ -207,3 +207,4 @@ T transactions, H a hang, S security, M memory, P a promise of time, and C a tes
 | [old-retry-append-time](old-retry-append-time.md) | An old retry is refused under LogAppendTime (open) |
 | [kafkajs-overlapping-sends](kafkajs-overlapping-sends.md) | The refusal after an abort reorders KafkaJS's sends, and fails old Sarama's (open) |
 | [aiokafka-commits-the-rest](aiokafka-commits-the-rest.md) | aiokafka commits half a transaction (open) |
+| [refused-commit-lands](refused-commit-lands.md) | A commit that had made way landed after the next one |
