@@ -42,3 +42,19 @@ In such a run the old nodes had acknowledged nothing of that load, so the test a
 ## A timeout under another name
 
 `chaos-all-features` once failed on "applications see no errors". librdkafka calls the timeout of a request that it has yet to send `_TIMED_OUT_QUEUE`, and its driver knew only `_TIMED_OUT`.
+
+## Repeats since
+
+All shared twelve cores, with 20 to 30 clusters at a time.
+
+| test | runs | failed |
+|---|--:|---|
+| the loop with franz-go | 24, and 12 with a freeze of 50 s | 0 |
+| Quix Streams | 16 | 1, which showed [another fault of the product](dropped-coordinator.md) |
+| Quix Streams, with a kill in an assignment | 16 | 0 |
+| kcat | 24 | 0 |
+| the upgrade | 60 | 0 |
+| `TestARollingRestartCostsLibrdkafkaWithoutIdempotenceNoErrorAndNoDuplicate/lanes`, unchanged | 12 | 0 |
+| `TestConnectKeepsItsConnectorsAndOffsets`, unchanged | 4 | 0 |
+
+The last two had failed while a starved node was judged slow. We changed nothing else for them. A batch that waits 3 s for an owner is still refused, which a producer without retries reports.

@@ -22,6 +22,14 @@ With some 45 clusters on twelve cores, 9 of 16 runs of `TestALoopCopiesExactlyOn
 | A neighbour that cannot compute vouches for nobody. | Nodes with small quotas could then never leave out one with a slow link. |
 | Hold a node to its own quota. | It does nothing for a crowded machine, and a node with far too small a quota would pass. |
 
-**Tests.** The three of [crowding_test.go](../../internal/cluster/fitness/crowding_test.go) fail without the fix. With real processes and forty spinners for three minutes, a node went out five times before, and none did after.
+**Tests.** The three of [crowding_test.go](../../internal/cluster/fitness/crowding_test.go) fail without the fix. With real processes and forty spinners for three minutes, a node went out five times before, for up to 44 s. In one run after, none did. In another two did, for 9 and 11 s.
+Those were owners with most of the work, which stalled for 770 and 880 ms a second. A node with little work stalls far less on the same core, so that case is left, and ends with its spell.
+On crowded cores the loop then passed 24 of 24 runs.
+
+| `make scale`, for the one owner: the last second with late acks | before | after |
+|---|--:|--:|
+| `slow-cpu` at 3,000 events/s, side by side | 8 | 7 |
+| the same, on cores that other tests crowded | not run | 13, and six later ones |
+| `slow-link` | not run | 7 |
 
 **Cost.** While all nodes are starved, a slow link or path to the store must be worse by their stall to be noticed. A node whose ticks are overdue for less than 300 ms a second comes back after each wait, and goes out again if it is still late.
