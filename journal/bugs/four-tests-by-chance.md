@@ -17,7 +17,7 @@ Twenty clusters had no failure at all. In twenty more, on crowded cores, one of 
 Mostly it leaves the frozen node far sooner, or only when that wakes after 70 s. A freeze of 50 s forced the second ending in 1 of 6 runs.
 
 The test's limits are unchanged. The loop now has a transaction timeout of 60 s, and makes a new session after a timeout, as it did after a refused dial.
-The test fails if such a timeout names any node but the frozen one.
+The test fails if such a timeout names any node but the frozen one, or comes at another time.
 
 ## `TestQuixStreamsCountsExactly`
 
@@ -29,6 +29,7 @@ Quix asks once for its commits and its partitions' ends when it is given partiti
 
 The work that was set aside excused such endings. We excuse none, and fail a node only once both instances have committed work in the group as it is. The other applications get their faults as before.
 A new test, `TestQuixStreamsOutlivesANodeThatDiesDuringAnAssignment`, aims a kill at that moment. It wants exact counts, and shows the ending as `quix-ends-in-a-rebalance`.
+An independent review had us add its twin for the short freeze, in which we do worse than Kafka. Keeping aliases in a consumer's Metadata might cure that, and was not tried. No test aims at an instance that is starting.
 
 ## `TestKcatProducesAndResumesAcrossANodesDeath`
 

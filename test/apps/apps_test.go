@@ -56,15 +56,24 @@ func TestQuixStreamsCountsExactly(t *testing.T) {
 
 // It asks once for its commits and for each new partition's ends, and gives up if the node that was to answer fails.
 func TestQuixStreamsOutlivesANodeThatDiesDuringAnAssignment(t *testing.T) {
+	failDuringAnAssignment(t, node.Kill)
+}
+
+// On Apache Kafka it does: that takes longer to give up on a broker.
+func TestQuixStreamsOutlivesAShortFreezeDuringAnAssignment(t *testing.T) {
+	failDuringAnAssignment(t, node.freezeShortly)
+}
+
+func failDuringAnAssignment(t *testing.T, fail func(node)) {
 	r, dir := newRig(t, "quix")
 	r.start(1, python(dir), copiedOnce, totalled)
 	r.startInstances(1, python(dir)...)
 	r.waitForAStableGroup()
-	r.nodes[0].Kill()
+	fail(r.nodes[0])
 	for _, i := range r.instances {
 		i.lapsed = time.Now()
 	}
-	r.catchUp("%s is killed", r.nodes[0].Name)
+	r.catchUp("%s has failed", r.nodes[0].Name)
 	r.audit()
 	for _, i := range r.instances {
 		said, err := os.ReadFile(i.LogPath)
@@ -114,7 +123,7 @@ func TestALoopCopiesExactlyOnce(t *testing.T) {
 			commands := map[string][]string{"franz": {dir + "/app"}, "librdkafka": python(dir), "java": r.java(dir, "Loop")}
 			r.start(2, commands[library], copiedOnce)
 			r.breakEverything()
-			r.wantTimeoutsOnlyAtTheFrozenNode()
+			r.wantTimeoutsOnlyInTheLongFreeze()
 		})
 	}
 }

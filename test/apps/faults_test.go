@@ -10,6 +10,7 @@ import (
 	"os"
 	"regexp"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kadm"
@@ -85,12 +86,16 @@ func (r *rig) killEachNode() {
 	}
 }
 
+func (n node) freezeShortly() {
+	n.Pause()
+	time.Sleep(shortFreeze)
+	n.Resume()
+}
+
 func (r *rig) freezeEachNodeShortly() {
 	for _, n := range r.nodes {
 		r.settle()
-		n.Pause()
-		time.Sleep(shortFreeze)
-		n.Resume()
+		n.freezeShortly()
 		r.catchUp("%s was frozen", n.Name)
 		r.waitForNodes()
 	}
@@ -100,7 +105,6 @@ func (r *rig) freezeEachNodeShortly() {
 func (r *rig) freezeCoordinator() {
 	r.settle()
 	n := r.coordinator()
-	r.longFrozen = n.address
 	n.Pause()
 	defer n.Resume()
 	frozen, count := time.Now(), r.soFar()
@@ -114,23 +118,27 @@ func (r *rig) freezeCoordinator() {
 		return r.missing(count)
 	})
 	n.Resume()
+	r.freeze.address, r.freeze.from, r.freeze.to = n.address, frozen, time.Now()
 	r.thawed = true
 	r.catchUp("%s, a coordinator, was frozen for %.0f s", n.Name, time.Since(frozen).Seconds())
 	r.thawed = false
 	r.waitForNodes()
 }
 
-// timedOutSession is the log of the franz-go loop, and names the node that it has given up on.
-var timedOutSession = regexp.MustCompile(`starting a new session: .*[> ](\S+): i/o timeout`)
+// newSession is the log of the franz-go loop, with the time and the reason.
+var newSession = regexp.MustCompile(`(?m)^(.*) starting a new session: (.*)`)
 
-func (r *rig) wantTimeoutsOnlyAtTheFrozenNode() {
+func (r *rig) wantTimeoutsOnlyInTheLongFreeze() {
+	const retries = 30 * time.Second // so the freeze has room for two
 	for _, i := range r.instances {
 		said, err := os.ReadFile(i.LogPath)
 		r.must(err)
-		for n, found := range timedOutSession.FindAllStringSubmatch(string(said), -1) {
-			// Each takes 30 s, so the freeze has room for two.
-			if found[1] != r.longFrozen || n >= 2 {
-				r.Errorf("the freeze of %s does not explain why %s is %s", r.longFrozen, i.Name, found[0])
+		refused := func(found []string) bool { return strings.Contains(found[2], "connection refused") }
+		for n, found := range slices.DeleteFunc(newSession.FindAllStringSubmatch(string(said), -1), refused) {
+			at, err := time.ParseInLocation("2006/01/02 15:04:05", found[1], time.Local)
+			r.must(err)
+			if f := r.freeze; n >= 2 || at.Before(f.from) || at.After(f.to.Add(retries)) || !strings.Contains(found[2], f.address+": i/o timeout") {
+				r.Errorf("the freeze of %s does not explain this line of %s: %s", f.address, i.Name, found[0])
 			}
 		}
 	}

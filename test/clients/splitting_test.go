@@ -5,17 +5,13 @@ package clients
 import (
 	"testing"
 
-	"github.com/twmb/franz-go/pkg/kadm"
-
 	"driftlog/test/known"
 )
 
 // Each event fits the topic's limit, and Java's batches of 16 KB do not. It sends their parts one at a time, and each waits for a put.
 func TestJavaDeliversABurstWhoseBatchesItHasToSplit(t *testing.T) {
 	r := newRig(t, 1)
-	altered, err := r.admin.AlterTopicConfigs(r.ctx, []kadm.AlterConfig{{Name: "max.message.bytes", Value: new("10000")}}, r.name)
-	r.must(err)
-	r.must(altered[0].Err)
+	r.configure(map[string]string{"max.message.bytes": "10000"})
 	burst := Load{Name: "fitting", Count: 3000, ValueBytes: 1000}
 	r.wantSendOrder(r.produce(Java, burst, Settings{"batch.size": "10000"}))
 
