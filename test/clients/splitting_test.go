@@ -12,7 +12,7 @@ import (
 func TestJavaDeliversABurstWhoseBatchesItHasToSplit(t *testing.T) {
 	r := newRig(t, 1)
 	r.configure(map[string]string{"max.message.bytes": "10000"})
-	burst := Load{Name: "fitting", Count: 3000, ValueBytes: 1000}
+	burst := Load{Name: "fitting", Count: 3_000_000 / valueBytes, ValueBytes: valueBytes}
 	r.wantSendOrder(r.produce(Java, burst, Settings{"batch.size": "10000"}))
 
 	producer := r.startProducer(Java, Settings{"delivery.timeout.ms": "35000"})
