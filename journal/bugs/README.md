@@ -208,3 +208,4 @@ T transactions, H a hang, S security, M memory, P a promise of time, and C a tes
 | [kafkajs-overlapping-sends](kafkajs-overlapping-sends.md) | The refusal after an abort reorders KafkaJS's sends, and fails old Sarama's (open) |
 | [aiokafka-commits-the-rest](aiokafka-commits-the-rest.md) | aiokafka commits half a transaction (open) |
 | [refused-commit-lands](refused-commit-lands.md) | A commit that had made way landed after the next one |
+| [java-splits-slowly](java-splits-slowly.md) | A Java producer that splits its batches times out |
