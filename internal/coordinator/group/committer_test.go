@@ -124,6 +124,23 @@ func TestThePreviousEpochCannotCommitInAPartitionThatAnotherHasHadSince(t *testi
 	r.wantVerdicts(polled, b.owned[0].Index, kerr.StaleMemberEpoch, kerr.IllegalGeneration)
 }
 
+func TestAnEpochCannotCommitInWhatItsMemberHasLetGoThoughThatHasMoreToGiveUp(t *testing.T) {
+	r := newRig(t)
+	a, b, c := r.newReader("a"), r.newReader("b"), r.newReader("c")
+	wantEqual(r, []int{a.beat(), b.beat(), a.beat(), c.beat()}, []int{6, 0, 3, 0})
+	polled, kept := a.Identity, a.owned
+	wantEqual(r, []int{a.beat(), b.beat()}, []int{2, 2})
+	r.takeOver()
+	r.wantVerdicts(polled, b.owned[0].Index, kerr.StaleMemberEpoch, kerr.IllegalGeneration)
+	for _, p := range kept {
+		r.wantVerdicts(polled, p.Index, nil, nil)
+	}
+
+	polled = a.Identity
+	wantEqual(r, []int{a.beat(), c.beat()}, []int{2, 2})
+	wantRefusal(r, r.commit(polled, payments(kept.without(a.owned)[0].Index), 1), kerr.StaleMemberEpoch)
+}
+
 func TestEarlierBuildsAndThisOneReadEachOthersAssignments(t *testing.T) {
 	r := newRig(t)
 	held := Assignment{{[16]byte{1}, 0}, {[16]byte{1}, 1}, {[16]byte{2}, 0}}

@@ -7,6 +7,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"driftlog/internal/format"
 )
 
 // A terseClient says what it owns once, when its application has taken an assignment, and otherwise only after an error.
@@ -88,6 +90,7 @@ func brief(a *Assignment) string {
 }
 
 func (w *crowd) beat(c *terseClient, answerIsLost bool) {
+	defer w.wantFenced(c.Member)()
 	request := c.request()
 	standing, err := outcome(w.rig, w.ConsumerHeartbeat(request))
 	news := standing.Assignment != nil && !slices.Equal(*standing.Assignment, c.told)
@@ -102,6 +105,26 @@ func (w *crowd) beat(c *terseClient, answerIsLost bool) {
 	}
 	if c.Generation = standing.Epoch; news {
 		c.told, c.hasNews = *standing.Assignment, true
+	}
+}
+
+// wantFenced returns a check that a member's present epoch cannot commit in any partition that it has lost by then.
+func (w *crowd) wantFenced(id string) (check func()) {
+	standing := func() (epoch int32, held Assignment) {
+		if c, ok := w.machine().group(testGroup).membership.(*consumer); ok && c.members[id] != nil {
+			return c.members[id].epoch, NewAssignment(slices.Concat(c.members[id].assigned, c.members[id].revoking))
+		}
+		return 0, nil
+	}
+	epoch, had := standing()
+	return func() {
+		_, has := standing()
+		for _, p := range had.without(has) {
+			lost := format.Partition{Topic: w.topics.TopicByUUID(p.Topic).ID, Index: p.Index}
+			if _, err := outcome(w.rig, w.commit(Identity{Member: id, Generation: epoch}, lost, 1)); err == nil {
+				w.fail("%s still commits in %v with epoch %d", id, lost, epoch)
+			}
+		}
 	}
 }
 
