@@ -69,7 +69,10 @@ That is open as `revoked-while-asking`. `TestAMemberKeepsItsPartitionsForAsLongA
 Only a fetch shows that it has its answer, and a consumer that has paused the partition never sends one. So a coordinator cannot tell a member that is still asking from one that has paused.
 If it waits for the fetch, the second holds up its group for good. If it stops waiting at any time, the first can be slower than that.
 
-**No fix is left to try.** All that were proposed have been made. Other limits than 0.5 s, 3 s and 30 s would only trade a narrower gap for slower rebalances.
+**Proposed, and not built:** to refuse a commit that moves back a partition which its member is not assigned. In [the runs below](#on-apache-kafka) the commit goes back only after the partition has been assigned to that member again, so the rule would not fire.
+Refusing it then too would also refuse a member that seeks back on purpose. That has not been tried with real clients.
+
+All other proposals have been made. Other limits than 0.5 s, 3 s and 30 s would only trade a narrower gap for slower rebalances.
 
 ## On Apache Kafka
 

@@ -22,6 +22,10 @@ and any epoch since then may commit there until the member has let go (KIP-1251)
 
 A record that an earlier build has written has no marks. Its partitions count from the member's previous epoch, as they did for that build.
 
+**A member that let go in two steps was not fenced.** An independent test of this fix found that, and Kafka 4.4 and commit 5b3c11be do it too. A member acknowledged one revocation, had more to give up, and so kept its epoch.
+A transaction from before the revocation then moved the new owner's commit from 100 to 7. Stock librdkafka reached this only once [its acknowledgement](forgotten-acknowledgement.md) was no longer dropped.
+A member's epoch now rises by one whenever it lets go. Refusing the current epoch in others' partitions was not built, since programs that commit a whole map of offsets work on Kafka, and Java would repeat the commit until it timed out.
+
 **The tests** are in group/committer_test.go. All but the one about the stored form were seen to fail before the fix.
 
 **The cost.** A member's record grows by 17 bytes for each epoch in which it gained partitions that it still has, and by as much for each topic that has to be named again.

@@ -270,6 +270,10 @@ func (c *consumer) reconcile(member *consumerMember, owned *Assignment) {
 		surplus = member.assigned
 	}
 	if mayOwn(surplus) {
+		if letGo {
+			// That fences its commits in what it has let go. It is still behind the group, whose epoch has risen for each revocation.
+			member.epoch = generationAfter(member.epoch)
+		}
 		if member.settlesIn(c.machine) == 0 {
 			member.noticesRevocation = owned != nil || member.informed
 			task := member.task

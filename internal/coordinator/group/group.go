@@ -167,8 +167,10 @@ func (g *group) save() {
 	g.machine.state.Put(groupKey(g.name), encodeGroup(g))
 }
 
-// nextGeneration goes from the largest back to 1. A negative one would be stored and never load.
-func (g *group) nextGeneration() { g.generation = g.generation%math.MaxInt32 + 1 }
+func (g *group) nextGeneration() { g.generation = generationAfter(g.generation) }
+
+// generationAfter goes from the largest back to 1. A negative one would be stored and never load.
+func generationAfter(generation int32) int32 { return generation%math.MaxInt32 + 1 }
 
 // noteUse restarts the time for which an empty group is kept. It is coarse, so that a client
 // that commits the same offsets again and again writes next to nothing.
