@@ -88,4 +88,9 @@ func TestAFileThatIsCutShortAfterItsFirstCertificateIsRefused(t *testing.T) {
 			}
 		}
 	}
+	lineLost := slices.Delete(bytes.SplitAfter(second, []byte("\n")), 3, 4)
+	os.WriteFile(file, slices.Concat(first, slices.Concat(lineLost...)), 0o600)
+	if _, err := (CertificateFiles{file, node.File, ca.File}).load(); err == nil {
+		t.Error("a certificate that has lost a line is taken")
+	}
 }

@@ -103,6 +103,7 @@ func TestADenialThatCouldMatchNobodyIsRefused(t *testing.T) {
 		{"User:subject=CN=till,O=Kestrel", "*"}: false, {`User:CN=till,O="Kestrel, Inc."`, "*"}: false, {"User:CN=till,O=Kestrel, Inc.", "*"}: false,
 		{"User:CN=till;O=Kestrel", "*"}: false, {"User:CN=till,", "*"}: false, {"User:CN=till ", "*"}: false, {"User:CN=till\r", "*"}: false, {`User:CN=till\`, "*"}: false,
 		{"User:2.5.4.3=till", "*"}: false, {"User:2.5.4.3=#130161", "*"}: false, {"User:CN=till,favouriteDrink=tea", "*"}: false, {"User:CN=é,emailAddress=a", "*"}: false,
+		{"User:CN=till,SERIALNUMBER=1", "*"}: false, {"User:SERIALNUMBER=1,OU=a,OU=b", "*"}: false, {"User:SERIALNUMBER=1,OU=b+OU=a,1.2.3=#130161", "*"}: true,
 		{"User:SERIALNUMBER=1,CN=é", "*"}: true, {`User:CN=a\=b+UID=\#1`, "*"}: true, {"User:1.2.3=#0C016A,emailAddress=a", "*"}: true, {"User:1.2.3=#0c016a", "*"}: true,
 		{"User:bob", "*"}: true, {`User:CN=till,O=Kestrel\, Inc.`, "*"}: true, {`User:CN=a\, b=c`, "*"}: true,
 	} {

@@ -168,3 +168,21 @@ func TestAListingHasTheGroupsThatMoveBetweenTwoNodesAnswers(t *testing.T) {
 		}
 	})
 }
+
+// Sarama, kafka-python and librdkafka ask the brokers of their last Metadata, which may be minutes old.
+func TestAListingHasTheGroupsOfANodeThatItsClientHasNotHeardOf(t *testing.T) {
+	virtual.Run(t, func(t *testing.T, c *virtual.Cluster) {
+		startListed(t, c)
+		c.Nodes()[0].Stop()
+		former := c.Nodes()
+		c.Start(1)
+		time.Sleep(time.Minute)
+		listed := map[string]bool{}
+		for _, n := range former {
+			listAt(t, c, c.Client(kgo.SeedBrokers(n.Address)).SeedBrokers()[0], listed)
+		}
+		if len(listed) < listedNames {
+			known.Shows(t, "moved-while-listed", "the two lists have %d groups of %d", len(listed), listedNames)
+		}
+	})
+}

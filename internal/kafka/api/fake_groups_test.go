@@ -2,6 +2,7 @@ package api
 
 import (
 	"context"
+	"errors"
 	"maps"
 	"sync"
 	"time"
@@ -30,7 +31,13 @@ type fakeGroups struct {
 
 func newFakeGroups(topics group.Topics) *fakeGroups {
 	host := shard.NewHost(shard.Config{StoreTime: time.Now})
-	g := &fakeGroups{Host: host, Coordinator: group.NewCoordinator(host, group.Config{Topics: topics})}
+	g := &fakeGroups{Host: host}
+	g.Coordinator = group.NewCoordinator(host, group.Config{Topics: topics, Lists: func(ctx context.Context, from shard.Repeater, list func([]format.Shard) error) error {
+		if !host.IsOpen(0) {
+			return errors.New("a shard has no owner")
+		}
+		return host.ListOpen(ctx, from, list)
+	}})
 	g.transactions = transaction.NewCoordinator(host, transaction.Config{})
 	for shard := range g.stored {
 		g.stored[shard] = map[string][]byte{}

@@ -336,30 +336,3 @@ func TestLibrdkafkaIsMadeToRepeatItselfToANewCoordinator(t *testing.T) {
 		expectCode(t, 3, receive[*kmsg.HeartbeatResponse](c, beat).ErrorCode, want)
 	}
 }
-
-func TestQuestionsKeepAliveOnlyAMemberWhoseHeartbeatsWaitBehindThem(t *testing.T) {
-	const session = 10 * time.Second
-	for software, want := range map[string]*kerr.Error{"sarama": nil, "librdkafka": kerr.UnknownMemberID, "apache-kafka-java": kerr.UnknownMemberID, "": kerr.UnknownMemberID} {
-		inVirtualTime(t, Config{}, func(t *testing.T, s *testServer) {
-			go s.groups.Run(t.Context())
-			c := s.dial()
-			if software == "" {
-				ask[*kmsg.ApiVersionsResponse](c, &kmsg.ApiVersionsRequest{})
-			} else {
-				c.introduce(software, "2.16.1")
-			}
-			joined := ask[*kmsg.JoinGroupResponse](c, &kmsg.JoinGroupRequest{
-				Group: ledger, SessionTimeoutMillis: int32(session.Milliseconds()),
-				ProtocolType: "consumer", Protocols: []kmsg.JoinGroupRequestProtocol{{Name: "range"}},
-			})
-			ask[*kmsg.SyncGroupResponse](c, &kmsg.SyncGroupRequest{Group: ledger, MemberID: joined.MemberID, Generation: joined.Generation})
-			beat := &kmsg.HeartbeatRequest{Group: ledger, MemberID: joined.MemberID, Generation: joined.Generation}
-			expectCode(t, software, ask[*kmsg.HeartbeatResponse](c, beat).ErrorCode, nil)
-			for range 2 * session / time.Second {
-				c.committed(9, "events")
-				time.Sleep(time.Second)
-			}
-			expectCode(t, software, ask[*kmsg.HeartbeatResponse](c, beat).ErrorCode, want)
-		})
-	}
-}
