@@ -113,16 +113,24 @@ var subjectPart, escapedByte = regexp.MustCompile(`(\\.|[^,+])*`), regexp.MustCo
 
 // isSubject reports whether a certificate could go by a name: all its parts, read and written again, are as they were in one spelling.
 func isSubject(name string) bool {
-	kafka, openssl, former := true, true, true
-	for _, part := range subjectPart.FindAllString(name, -1) {
+	var subject pkix.RDNSequence
+	kafka, openssl := true, true
+	for _, at := range subjectPart.FindAllStringIndex(name, -1) {
+		part := name[at[0]:at[1]]
 		a, encoded := parsePart(part)
 		if a.Type == nil {
 			return false
 		}
 		inKafka, inOpenssl := spell(a.Type.String(), fmt.Sprint(a.Value), encoded)
-		kafka, openssl, former = kafka && part == inKafka, openssl && part == inOpenssl, former && part == pkix.RDNSequence{{a}}.String()
+		kafka, openssl = kafka && part == inKafka, openssl && part == inOpenssl
+		if subject == nil || name[at[0]-1] == ',' {
+			subject = slices.Insert(subject, 0, nil)
+		}
+		subject[0] = append(subject[0], a)
 	}
-	return (kafka || openssl || former) && !strings.ContainsFunc(name, unicode.IsControl)
+	var former pkix.Name
+	former.FillFromRDNSequence(&subject)
+	return (kafka || openssl || name == former.String()) && !strings.ContainsFunc(name, unicode.IsControl)
 }
 
 // parsePart is lenient, and returns no type for what it cannot read at all.

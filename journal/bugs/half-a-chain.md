@@ -8,7 +8,7 @@
 
 **The fix.** `textio.ReadPEM` refuses a file in which more blocks begin than can be read, for nodes and commands alike. A node logs any change of its chain, and not only of the leaf.
 
-It does not parse each certificate: a system's bundle may have some that Go refuses, and has always worked. A file that ends exactly between two blocks is a whole file with fewer certificates, and is taken.
+It checks each certificate's length, since an independent review found that one with a line missing still passed. It does not parse them: a system's bundle may have some that Go refuses, and has always worked. A file that ends exactly between two blocks is a whole file with fewer certificates, and is taken.
 
 **The test.** `TestAFileThatIsCutShortAfterItsFirstCertificateIsRefused` failed at every cut before the fix.
 

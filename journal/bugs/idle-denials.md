@@ -9,6 +9,8 @@
 **The fix.** A principal with `=` that is no user's name is read as a subject, and written again by the code that names certificates. It is refused unless it comes back the same, all in one of the three spellings.
 The table has fifteen more keywords. A subject with a still rarer one is refused in openssl's spelling, and works in Kafka's.
 
+An independent review found that the first fix judged earlier builds' spelling part by part, and so took `CN=till,SERIALNUMBER=1`, which is in an order that they never wrote. That spelling is now written whole.
+
 **The tests.** `TestADenialThatCouldMatchNobodyIsRefused` has twelve more cases that were taken before, and `TestADenialHoldsInEverySpellingOfASubjectNewOrOld` one.
 
 **The cost.** A user whose name has `=` must exist before it can be denied anything. Stored denials are not checked again.

@@ -6,8 +6,11 @@
 
 **The cause.** A workaround for Sarama counts OffsetFetch and ListOffsets as heartbeats, and it applied to every client.
 
-**The fix.** They count only for Sarama, which names itself or sends no ApiVersions, or when another request is waiting behind them on the connection.
+**The fix.** They count only for Sarama, which names itself or sends no ApiVersions.
+The first fix also counted them when another request was behind them on the connection. An independent review pointed out that two threads' questions would meet that. It was needless, since a node reads on while a question waits.
 
 **The test.** `TestQuestionsKeepAliveOnlyAMemberWhoseHeartbeatsWaitBehindThem` failed before the fix.
 
-**The cost.** None is known. Sarama keeps the workaround, with its limit of five minutes.
+**The cost.** None is known.
+
+**What is left.** Sarama keeps the workaround, with its limit of five minutes, and so the bug: `sarama-kept-alive`. Counting only questions that follow the last answer at once has not been tried.

@@ -16,6 +16,8 @@ So a request that follows a refusal on its connection, within 10 s, also gets th
 **The second attempt** still gave 4 in about 100. An owner's answer takes a trip to the store, and it can be killed in that time, after the others have answered. The client then asks the node that starts at its address, which has nothing.
 For its first 10 s, such a node now lists every shard. Both additions are only for Java and franz-go, which repeat a request at one broker.
 
+**Two clients ignore the error.** An independent review found that kafka-go 0.4.51 and Sarama 1.38 drop its code, and so still got a short list. A node now closes the connection of Sarama, and of a client that gives no name, instead.
+
 **Not built.** If every node listed every shard, no list would ever be short. But a client that joins the lists without comparing names would always show each group once for each node.
 
 **The tests** are in test/virtual/listing_test.go. `TestAListingThatBeginsDuringAFaultIsWholeOrFails` had about 100 short lists before the fix.
@@ -24,3 +26,4 @@ For its first 10 s, such a node now lists every shard. Both additions are only f
 
 **What is left** is `moved-while-listed`. One node answers while all is well, a shard then moves to it, and the shard's former coordinator gets its first request only after that. Kafka's request carries nothing that would tie the two answers together.
 Neither node can tell it from two whole listings, so only repeating names would close the gap.
+So it is with a client that asks only the brokers of an old Metadata, after shards have moved to a new one.

@@ -22,6 +22,9 @@ func (s *Server) weighGroups(*call, *kmsg.ListGroupsRequest) int {
 func (s *Server) listGroups(ctx context.Context, req *kmsg.ListGroupsRequest) kmsg.Response {
 	listings, err := callOf(ctx).groups().List(ctx, callOf(ctx).repeater())
 	if err != nil {
+		if c := callOf(ctx).conn; c.client.MayIgnoreListingError() {
+			c.Drop("groups cannot be listed")
+		}
 		// Clients retry a listing on this code, and not on NOT_COORDINATOR.
 		return &kmsg.ListGroupsResponse{ErrorCode: kerr.CoordinatorLoadInProgress.Code}
 	}

@@ -10,8 +10,8 @@ import (
 type memberState struct {
 	// member says that it has taken part in a group, and ownEpochs that it has committed a leader epoch.
 	member, ownEpochs atomic.Bool
-	// asksAtOnce says that it is not Sarama, which either names itself or sends no ApiVersions.
-	asksAtOnce      atomic.Bool
+	// notSarama is known from ApiVersions. Sarama either names itself or sends no ApiVersions.
+	notSarama       atomic.Bool
 	repeatsListings atomic.Bool
 	// fragility is its part in [Registry.HasFragileMembers].
 	fragility     atomic.Int32
@@ -31,10 +31,11 @@ func (c *Conn) NoteMember() (first bool) { return !c.member.Swap(true) }
 // IsMember reports whether the connection has had such a request.
 func (c *Conn) IsMember() bool { return c.member.Load() }
 
-// MayHoldUpHeartbeat reports whether a heartbeat may be waiting behind the request at hand, in the client or on the connection.
-func (c *Conn) MayHoldUpHeartbeat() bool {
-	return !c.asksAtOnce.Load() || c.socket.Followed() || c.socket.Unread()
-}
+// MayHoldUpHeartbeat reports whether a heartbeat may be waiting in the client, behind its questions.
+func (c *Conn) MayHoldUpHeartbeat() bool { return !c.notSarama.Load() }
+
+// MayIgnoreListingError is true of what may be kafka-go or an older Sarama, which take a failed ListGroups for an empty one.
+func (c *Conn) MayIgnoreListingError() bool { return !c.notSarama.Load() || c.unnamed.Load() }
 
 // RepeatsListings is true of a client that, when one broker fails a listing, asks that one again and keeps the others' answers.
 func (c *Conn) RepeatsListings() bool { return c.repeatsListings.Load() }
