@@ -45,3 +45,6 @@ With either, kafka-go's producer reported that its topic does not exist, since i
 An answer for each client would not mend that, and whoever has an old password could pose as the client that is told most. To invent partitions would send keyed events to the wrong ones.
 
 To a node that is cut off, a user who has been deleted since and one who has not are the same bytes, so it treats both alike. To name no topics would tell a consumer of a pattern that its topics are gone.
+
+**Built, and not yet merged.** Only a node that has lost its peers as well as the store refuses logins, and only once it has listed the lost brokers for 10 s. A plain outage stays as it is.
+In one run on two nodes, a login 20 s after the cut was refused, and all 27 clients of Java, librdkafka and franz-go were being served elsewhere 31 s after it. The other clients and the fault runs have not been tried.

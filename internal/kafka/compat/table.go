@@ -406,7 +406,7 @@ var table = []workaround{
 	{
 		name: "questions-as-heartbeats", affects: []releases{sarama.all()},
 		problem: "A member asks for offsets one partition at a time, and its heartbeats wait behind those questions until its session ends.",
-		remedy:  "ListOffsets and OffsetFetch count as heartbeats of the member on that connection, for 5 minutes at most. Another client's do so only while a request is waiting behind them.",
+		remedy:  "ListOffsets and OffsetFetch count as heartbeats of the member on that connection, for 5 minutes at most.",
 		code:    "kafka/api/12_heartbeat.go", journal: "other-peoples-clients.md#fresh-answers-are-slow-for-clients-that-ask-one-at-a-time",
 	},
 	{
