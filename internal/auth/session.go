@@ -66,6 +66,24 @@ func (s *Session) Allows(op Operation, r Resource) bool {
 	return s == Unrestricted || s.operations(r).Has(op)
 }
 
+// IsDenied reports whether an ACL forbids this, and not merely that none allows it.
+func (s *Session) IsDenied(op Operation, r Resource) bool {
+	if s == nil || s == Unrestricted {
+		return s == nil
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if !s.catchUp() {
+		return true
+	}
+	for acl := range s.policy.aclsOn(s.who, r) {
+		if acl.Permission == deny && operationsOf(acl).Has(op) {
+			return !s.super
+		}
+	}
+	return false
+}
+
 // Rights returns a value that can be compared. Two are equal only if their sessions were then allowed the same.
 func (s *Session) Rights() any {
 	if s == nil || s == Unrestricted {

@@ -38,8 +38,12 @@ func (n *Node) serveHTTP() (stop func()) {
 	// Lag is kept out of the node's own registry, so that gathering that never asks another node.
 	lag := prometheus.NewRegistry()
 	lag.MustRegister(&monitor.LagCollector{Monitor: &n.monitor, Serving: n.serving.Load})
+	withLag := http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		shown := monitor.WithoutDenied(lag, auth.SessionOf(r.Context()))
+		promhttp.HandlerFor(prometheus.Gatherers{n.registry, shown}, promhttp.HandlerOpts{}).ServeHTTP(w, r)
+	})
 	// A node that is in doubt still shows its own metrics, which tell why, but nothing of other nodes.
-	scrape := n.unlessInDoubt(promhttp.HandlerFor(prometheus.Gatherers{n.registry, lag}, promhttp.HandlerOpts{}), promhttp.HandlerFor(n.registry, promhttp.HandlerOpts{}))
+	scrape := n.unlessInDoubt(withLag, promhttp.HandlerFor(n.registry, promhttp.HandlerOpts{}))
 	doubtful := http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { n.unready(w, metadata.ErrInDoubt.Error()) })
 	// A node that may not serve the cluster, or does not know yet, shows only that.
 	hindered := prometheus.NewRegistry()
