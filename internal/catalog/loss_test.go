@@ -182,3 +182,12 @@ func TestTheLossOfAnyOneClaimGivesNoProducerIDTwice(t *testing.T) {
 		}
 	}
 }
+
+func TestAnObjectThatHoldsAnotherSlotIsReadAround(t *testing.T) {
+	for _, key := range []string{format.CatalogKey(5), format.CatalogCopyKey(5)} {
+		writer, _ := layChain(t)
+		other, _ := get(t, writer.client, format.CatalogKey(4)).Bytes()
+		store.Do(t.Context(), writer.client, store.Request{Op: store.Put, Key: key, Body: [][]byte{other}})
+		startBeside(t, writer)
+	}
+}

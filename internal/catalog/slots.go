@@ -49,7 +49,7 @@ func (r slotRead) wait() (*storedSlot, error) {
 	if err := cmp.Or(original.Err, copy.Err); err != nil || original.Absent() && copy.Absent() {
 		return nil, err
 	}
-	slot, err := store.Decode(copy, decodeSlot)
+	slot, err := decodeSlot(copy, r.number)
 	if err == nil {
 		slot.copied = true
 		return slot, nil
@@ -57,15 +57,16 @@ func (r slotRead) wait() (*storedSlot, error) {
 	if original.Absent() {
 		return nil, format.InObject(format.CatalogCopyKey(r.number), err)
 	}
-	slot, err = store.Decode(original, decodeSlot)
+	slot, err = decodeSlot(original, r.number)
 	return slot, format.InObject(format.CatalogKey(r.number), err)
 }
 
-func decodeSlot(object []byte) (*storedSlot, error) {
-	slot, err := format.DecodeCatalogSlot(object)
+func decodeSlot(got store.Result, number int64) (*storedSlot, error) {
+	slot, err := store.Decode(got, format.CatalogSlotDecoder(number))
 	if err != nil {
 		return nil, err
 	}
+	object, _ := got.Bytes()
 	return &storedSlot{CatalogSlot: slot, object: object}, nil
 }
 
@@ -119,7 +120,7 @@ func (c *Catalog) writeSlot(ctx context.Context, slot *format.CatalogSlot) (won 
 		return copy.Won, copy.Err
 	}
 	// The key was empty because the store had lost its object, which is put back.
-	first, err := store.Decode(copy, decodeSlot)
+	first, err := decodeSlot(copy, slot.Slot)
 	if err != nil {
 		return false, errors.Join(format.InObject(key, ErrLost), format.InObject(copyKey, err))
 	}

@@ -43,3 +43,14 @@ func ParseCatalogKey(key string) (slot int64, err error) {
 const OpenedPrefix = "opened/"
 
 func OpenedKey(lane LaneID) string { return fmt.Sprintf("%s%05d", OpenedPrefix, lane) }
+
+// CatalogSlotDecoder is [DecodeCatalogSlot] for an object that has to be one particular slot.
+func CatalogSlotDecoder(number int64) func(object []byte) (*CatalogSlot, error) {
+	return func(object []byte) (*CatalogSlot, error) {
+		slot, err := DecodeCatalogSlot(object)
+		if err == nil && slot.Slot != number {
+			return nil, Damaged("holds slot %d", slot.Slot)
+		}
+		return slot, err
+	}
+}

@@ -16,3 +16,6 @@ On real processes: `TestANodeStartsWithAllOfACatalogThatHasLostItsLastSlot`, `Te
 
 **Cost.** A change takes two puts in a row, a look for the end two gets side by side, and a start one more listing beside its reads. The catalog's storage doubles.
 In a node's first 10 s, a change waits until the node has heard of every lane.
+
+**What a test of the fix found.** A copy that held another slot, as after a slip in putting one back, was preferred to its sound original, and `verify` blamed the original. Both now check the slot's number:
+`TestAnObjectThatHoldsAnotherSlotIsReadAround`, `TestVerifyBlamesACopyThatHoldsAnotherSlot`. What is still open is listed as `lost-last-slot`.

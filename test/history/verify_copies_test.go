@@ -33,3 +33,21 @@ func TestVerifyNamesEachLostSlotOrClaimAndTheCopyThatMendsIt(t *testing.T) {
 		}
 	})
 }
+
+func TestVerifyNamesALastSlotOfWhichOnlyALaneKnows(t *testing.T) {
+	run(t, func(r *rig) {
+		layBucket(r)
+		last := r.catalog.Snapshot().Slots() - 1
+		r.must(r.bucket.Delete(r.Context(), []string{format.CatalogKey(last), format.CatalogCopyKey(last)}))
+		r.wantOnly(format.CatalogKey(last))
+	})
+}
+
+func TestVerifyBlamesACopyThatHoldsAnotherSlot(t *testing.T) {
+	run(t, func(r *rig) {
+		layBucket(r)
+		r.topic(1)
+		r.replace(format.CatalogCopyKey(1), r.object(format.CatalogKey(0)))
+		r.wantOnly(format.CatalogCopyKey(1))
+	})
+}

@@ -145,7 +145,12 @@ func must[T any](decoded T, err error) T {
 // landed is told of every put that takes effect.
 func (t *truth) landed(key string, object []byte) {
 	switch kind, _, _ := format.Peek(object); {
-	case kind == format.KindCatalog && key == format.OriginalOf(key):
+	case kind == format.KindCatalog && key != format.OriginalOf(key):
+		if string(object) != string(t.first[format.OriginalOf(key)]) {
+			t.failf("%s is not a copy of its slot", key)
+		}
+	case kind == format.KindCatalog:
+		t.first[key] = object
 		t.catalogGrew(must(format.DecodeCatalogSlot(object)))
 	case kind == format.KindSpill:
 		t.count(producersSpilled, true)

@@ -24,6 +24,9 @@ func (a *audit) readWithCopies(originals, copies []store.Object, kind format.Kin
 		for key, data := range a.read(all) {
 			_, damage := format.Unwrap(data, kind)
 			original := format.OriginalOf(key)
+			if number, stray := format.ParseCatalogKey(original); stray == nil {
+				_, damage = format.CatalogSlotDecoder(number)(data)
+			}
 			switch {
 			case key == format.OriginalOf(copyKey):
 				if !bytes.Equal(data, copied) {
