@@ -62,6 +62,17 @@ func TestEachSettingOfSecurityMayComeFromTheEnvironment(t *testing.T) {
 	}
 }
 
+func TestAVariableReplacesNoSuperUserBesideAnotherSetting(t *testing.T) {
+	dir := t.TempDir()
+	if _, err := inBucket(t, dir, "DRIFTLOG_SUPER_USERS=former security set --logins password --super-users admin"); err != nil {
+		t.Fatal(err)
+	}
+	_, err := inBucket(t, dir, "security set --require-tls")
+	if shown, _ := inBucket(t, dir, "security show"); err == nil || !strings.Contains(shown, "User:admin") {
+		t.Errorf("it gave %v, and left %s", err, shown)
+	}
+}
+
 func TestAnEmptyOrAmbiguousValueIsRefusedWhereverItCameFrom(t *testing.T) {
 	for line, want := range map[string]string{
 		"DRIFTLOG_TOPIC= acl remove alice":                        "DRIFTLOG_TOPIC is empty",

@@ -68,6 +68,9 @@ func securitySetCommand(f *clusterSecurityFlags) *cobra.Command {
 		if slices.ContainsFunc(*logins, func(way string) bool { return way != "password" && way != "certificate" }) {
 			return errors.New("--logins takes password, certificate or both")
 		}
+		// A node's environment may name the super users of long ago.
+		typed := func(name string) bool { return cli.OnCommandLine(flags, name) }
+		byTheWay := !typed("super-users") && (typed("logins") || typed("require-tls") || typed("exact-subjects"))
 		return f.edit(cmd.Context(), toBegin, func(s *format.Security) error {
 			if flags.Changed("exact-subjects") {
 				s.ExactSubjects = *exactSubjects
@@ -75,7 +78,11 @@ func securitySetCommand(f *clusterSecurityFlags) *cobra.Command {
 				s.ExactSubjects = true
 			}
 			if flags.Changed("super-users") {
-				s.SuperUsers = auth.Principals(splitSuperUsers(*superUsers))
+				named := auth.Principals(splitSuperUsers(*superUsers))
+				if byTheWay && len(s.SuperUsers) > 0 && !slices.Equal(named, s.SuperUsers) {
+					return errors.New("DRIFTLOG_SUPER_USERS would replace the cluster's super users as well: unset it, or pass --super-users")
+				}
+				s.SuperUsers = named
 			}
 			if flags.Changed("logins") {
 				s.Passwords, s.Certificates = slices.Contains(*logins, "password"), slices.Contains(*logins, "certificate")

@@ -15,7 +15,8 @@ An empty `--store` or `--brokers` meant the cluster on this machine, and an empt
 An empty `--s3-endpoint` still means Amazon, since that is the only way to undo the variable on the command line.
 
 **A wrong step.** The four settings of `security set` were first marked `Together` too, so that a node's `DRIFTLOG_SUPER_USERS` would not come back with `--require-tls`. A test of the fix found that
-`--logins` then silently dropped `DRIFTLOG_REQUIRE_TLS`. They answer different questions, so that was undone.
+`--logins` then silently dropped `DRIFTLOG_REQUIRE_TLS`. They answer different questions, so that was undone. The command now refuses
+if that variable would replace the cluster's super users beside a setting from the command line.
 
 **Tests.** `cmd/driftlog/environment_test.go`, and `TestOpenDropsNoPartOfAURL`.
 

@@ -10,7 +10,7 @@ import (
 )
 
 // These name flags' annotations.
-const neverEmpty, together, oneOf = "never-empty", "together", "one-of"
+const neverEmpty, together, oneOf, fromVariable = "never-empty", "together", "one-of", "from-variable"
 
 // NeverEmpty marks flags that say what a command acts on. An empty value, as from an unset shell variable,
 // is then an error, where it would otherwise mean everything, or something else.
@@ -51,6 +51,7 @@ func FlagsFromEnvironment(flags *pflag.FlagSet) (err error) {
 				return fmt.Errorf("%s: %w", variable, err)
 			}
 			givenAs[f.Name] = variable
+			annotate(flags, fromVariable, []string{f.Name})
 		}
 	}
 	flags.VisitAll(func(f *pflag.Flag) {
@@ -59,6 +60,11 @@ func FlagsFromEnvironment(flags *pflag.FlagSet) (err error) {
 		}
 	})
 	return err
+}
+
+// OnCommandLine reports whether a flag was given, and not by its variable.
+func OnCommandLine(flags *pflag.FlagSet, name string) bool {
+	return flags.Changed(name) && flags.Lookup(name).Annotations[fromVariable] == nil
 }
 
 func checkGiven(flags *pflag.FlagSet, f *pflag.Flag, givenAs map[string]string) error {
