@@ -54,3 +54,14 @@ func CatalogSlotDecoder(number int64) func(object []byte) (*CatalogSlot, error) 
 		return slot, err
 	}
 }
+
+// EncodeOpened says that a lane has committed every slot before next. It borrows the form of an open record.
+func EncodeOpened(lane LaneID, next Position) []byte {
+	word := Open{Lane: lane, Epoch: next.Epoch, ClosingSeal: next.Slot}
+	return word.Encode()
+}
+
+func DecodeOpened(object []byte) (next Position, err error) {
+	word, err := DecodeOpen(object)
+	return Position{Epoch: word.Epoch, Slot: word.ClosingSeal}, err
+}

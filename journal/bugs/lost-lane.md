@@ -9,8 +9,11 @@
 **Fix.** Each owner puts `opened/LANE`, in the background. A node that finds a lane without an open record looks for that, and does not take the lane if it is there. `verify` names the first open record.
 The catalog would have been the natural place, but a slot for each lane's opening would have every other lane commit it. A lane is covered once this build has owned it.
 
+**The first fix was too narrow.** Its object said only that the lane had been opened. An operator who put back the one record that was named had the offsets given out again after all.
+The object now has a position that the lane has committed, and counts like a peer that has seen it.
+
 The same test found that `verify` called the empty markers of folders, which some copying tools leave, damaged. It now passes over them.
 
-**Tests.** `TestALaneThatHasLostEveryObjectIsNotBegunAgain`, `TestVerifyPassesOverTheMarkersOfFolders`.
+**Tests.** `TestALaneThatHasLostEveryObjectIsNotBegunAgain`, `TestALaneThatHasOnlyItsOpenRecordBackIsNotBegunAgain`, `TestVerifyPassesOverTheMarkersOfFolders`.
 
 **Cost.** One put for each change of owner, and one get beside the listing before a lane's first. Nothing waits longer.

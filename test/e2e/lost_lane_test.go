@@ -12,7 +12,11 @@ import (
 	"driftlog/internal/format"
 )
 
-func TestALaneThatHasLostEveryObjectIsNotBegunAgain(t *testing.T) {
+func TestALaneThatHasLostEveryObjectIsNotBegunAgain(t *testing.T) { loseALane(t, false) }
+
+func TestALaneThatHasOnlyItsOpenRecordBackIsNotBegunAgain(t *testing.T) { loseALane(t, true) }
+
+func loseALane(t *testing.T, recordIsBack bool) {
 	c, aside := layShortCatalog(t), t.TempDir()
 	move := func(from, to string) {
 		for _, folder := range []string{"packs", "checkpoint-parts", "checkpoints", "segments/00000"} {
@@ -24,6 +28,13 @@ func TestALaneThatHasLostEveryObjectIsNotBegunAgain(t *testing.T) {
 	}
 	move(c.bucket, aside)
 	key, putBack := c.lose(format.OpenKey(0, 0))
+	if recordIsBack {
+		putBack()
+		key = c.mark.Stored(format.SlotKey(0, format.Position{}))
+		if report, err := runVerify(c.ctx, t, c.StoreURL); err == nil || report.Problems[0].Key != key {
+			t.Errorf("verify finds %+v", report)
+		}
+	}
 	node, err := c.NewNode()
 	must(t, err)
 	must(t, node.Start())

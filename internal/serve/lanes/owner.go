@@ -12,7 +12,6 @@ import (
 	"driftlog/internal/cluster/placement"
 	"driftlog/internal/cluster/roles"
 	"driftlog/internal/cluster/routing"
-	"driftlog/internal/format"
 	"driftlog/internal/log/chain"
 	"driftlog/internal/log/fold"
 	"driftlog/internal/log/lane"
@@ -77,7 +76,7 @@ func (o *Owner) Own(ctx context.Context, state *fold.State) {
 	ctx, cancel := context.WithCancel(ctx)
 	var tasks sync.WaitGroup
 	tasks.Go(func() { o.Cluster.Watch(ctx, t.decisions.Obey) })
-	tasks.Go(func() { o.noteOpened(ctx, l.ID) })
+	tasks.Go(func() { o.noteOpened(ctx, l) })
 	tasks.Go(func() { o.move(ctx, l, "release", t.send) })
 	tasks.Go(func() { o.move(ctx, l, "adopt", t.decisions.Receive) })
 	tasks.Go(func() {
@@ -95,12 +94,6 @@ func (o *Owner) Own(ctx context.Context, state *fold.State) {
 		o.leaveReceipt(l)
 	}
 	tasks.Wait()
-}
-
-// noteOpened leaves word of the lane outside its own keys. Every owner does, since the first may have died too soon, or been of an earlier build.
-func (o *Owner) noteOpened(ctx context.Context, lane format.LaneID) {
-	word := format.Open{Lane: lane}
-	store.Do(ctx, o.Lanes.Store, store.Request{Op: store.Put, Class: store.Collect, Key: format.OpenedKey(lane), Body: [][]byte{word.Encode()}, Impatient: true})
 }
 
 // leaveReceipt is for a node that is stopping, and may be the last to know how far a lane came.

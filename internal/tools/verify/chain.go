@@ -45,7 +45,12 @@ func (a *audit) checkLane(id format.LaneID) *laneAudit {
 		audit: a, id: id, opens: map[format.Epoch]format.Open{}, slots: map[format.Position]slot{},
 		lastEpoch: format.NoEpoch, committed: format.Position{Epoch: format.NoEpoch},
 	}
-	everOpened := a.list(format.OpenedKey(id)) // which is written after the first open record
+	for key, data := range a.read(a.list(format.OpenedKey(id))) { // before all that it speaks of
+		next, err := format.DecodeOpened(data)
+		if a.problem(key, err); err == nil {
+			c.proves(next)
+		}
+	}
 	checkpoints := a.list(format.CheckpointsPrefix(id))
 	states := c.loadCheckpoints(checkpoints)
 	// Packs come after segments, so they are listed before them.
@@ -60,9 +65,6 @@ func (a *audit) checkLane(id format.LaneID) *laneAudit {
 	c.readSlots(slots)
 	c.readOpens(opens)
 	a.checkEnvelopes(parts, format.KindCheckpointPart, format.KindFragment)
-	if a.checkEnvelopes(everOpened, format.KindOpen); len(everOpened) > 0 && len(opens) == 0 {
-		c.problem(format.OpenKey(id, 0), chain.ErrLaneLost)
-	}
 	c.checkEpochs()
 	c.foldFrom(c.olderAndNewest(states))
 	if packed && !c.hasSegment() && !c.isCollectable(format.Position{}) {
