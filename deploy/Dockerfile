@@ -17,4 +17,5 @@ USER 65532:65532
 # Kafka, peers, HTTP.
 EXPOSE 9092 9093 8080
 ENTRYPOINT ["/driftlog"]
+# A node also needs DRIFTLOG_STORE, and one of DRIFTLOG_SASL, DRIFTLOG_TLS_CLIENT_CA and DRIFTLOG_ALLOW_OPEN=true.
 CMD ["node", "--listen=:9092", "--peer-listen=:9093", "--http=:8080"]

@@ -12,6 +12,7 @@ import (
 	"driftlog/internal/format"
 	"driftlog/internal/tools/localcluster"
 	"driftlog/internal/tools/verify"
+	"driftlog/test/known"
 )
 
 // A shortCatalog is a stopped cluster with two topics that have events. The last slot of its catalog made the second.
@@ -104,4 +105,12 @@ func TestANodeWhoseLaneIsAheadOfTheCatalogRefusesUntilTheSlotIsBack(t *testing.T
 	putBack()
 	must(t, node.WaitReady(c.ctx))
 	c.wantWhole()
+}
+
+func TestNoCommandTakesALostSlotOfWhichOnlyALaneKnows(t *testing.T) {
+	c := layShortCatalog(t)
+	key, _ := c.lose(format.CatalogKey(c.last), format.CatalogCopyKey(c.last))
+	if exec.CommandContext(c.ctx, binary, "user", "set", "eve", "--store", c.StoreURL).Run() == nil {
+		known.Shows(t, "lost-last-slot", "user set has written %s anew", key)
+	}
 }
