@@ -20,6 +20,7 @@ func loseALane(t *testing.T, recordIsBack bool) {
 	c, aside := layShortCatalog(t), t.TempDir()
 	move := func(from, to string) {
 		for _, folder := range []string{"packs", "checkpoint-parts", "checkpoints", "segments/00000"} {
+			must(t, os.RemoveAll(filepath.Join(to, folder))) // which has only the seals of a takeover that was given up
 			must(t, os.MkdirAll(filepath.Dir(filepath.Join(to, folder)), 0o755))
 			if err := os.Rename(filepath.Join(from, folder), filepath.Join(to, folder)); !os.IsNotExist(err) {
 				must(t, err)
