@@ -209,3 +209,6 @@ T transactions, H a hang, S security, M memory, P a promise of time, and C a tes
 | [aiokafka-commits-the-rest](aiokafka-commits-the-rest.md) | aiokafka commits half a transaction (open) |
 | [refused-commit-lands](refused-commit-lands.md) | A commit that had made way landed after the next one |
 | [java-splits-slowly](java-splits-slowly.md) | A Java producer that splits its batches times out |
+| [denied-lag](denied-lag.md) | `/metrics` showed the lag of a topic that its reader was denied |
+| [live-copy](live-copy.md) | `verify` passes a copy of a running cluster whose transactions are torn |
+| [newest-committed](newest-committed.md) | The greatest timestamp is not found behind an open transaction |
