@@ -50,9 +50,11 @@ All shared twelve cores, with 20 to 30 clusters at a time.
 
 | test | runs | failed |
 |---|--:|---|
-| the loop with franz-go | 24, and 12 with a freeze of 50 s | 0 |
+| the loop with franz-go | 32, and 12 with a freeze of 50 s | 0 |
 | Quix Streams | 16 | 1, which showed [another fault of the product](dropped-coordinator.md) |
+| Quix Streams, after that fix | 8 | 0 |
 | Quix Streams, with a kill in an assignment | 16 | 0 |
+| Quix Streams, with a short freeze in one | 24 | 0 |
 | kcat | 24 | 0 |
 | the upgrade | 60 | 0 |
 | `TestARollingRestartCostsLibrdkafkaWithoutIdempotenceNoErrorAndNoDuplicate/lanes`, unchanged | 12 | 0 |
