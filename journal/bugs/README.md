@@ -212,3 +212,4 @@ T transactions, H a hang, S security, M memory, P a promise of time, and C a tes
 | [denied-lag](denied-lag.md) | `/metrics` showed the lag of a topic that its reader was denied |
 | [live-copy](live-copy.md) | `verify` passes a copy of a running cluster whose transactions are torn |
 | [newest-committed](newest-committed.md) | The greatest timestamp is not found behind an open transaction |
+| [reversed-by-a-late-add](reversed-by-a-late-add.md) | A late Add at a new coordinator lets an abort reverse a commit |

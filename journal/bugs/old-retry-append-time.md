@@ -14,3 +14,5 @@
 | Remember the sign, and end the search after twelve reads. | The case above passes, as does the test of new starts. A retry from 1,800 segments back is still refused. It changes the simulator's schedules, and came too late to be run on all its seeds. It is left to land. |
 
 **The test.** `TestAnOldRetryGetsItsOffsetUnderLogAppendTimeThoughTimestampsFall`.
+
+Commit eb33a1b3 has a fix that narrows it. It is only in the history, since no time was left to run the simulator and the fault runs on it.

@@ -48,3 +48,7 @@ To a node that is cut off, a user who has been deleted since and one who has not
 
 **Built, and not yet merged.** Only a node that has lost its peers as well as the store refuses logins, and only once it has listed the lost brokers for 10 s. A plain outage stays as it is.
 In one run on two nodes, a login 20 s after the cut was refused, and all 27 clients of Java, librdkafka and franz-go were being served elsewhere 31 s after it. The other clients and the fault runs have not been tried.
+
+## A fix that is not yet in use
+
+Commit c8f13d3d refuses logins at a node that has lost the store and its peers. In one run it refused the deleted user, and all 27 clients were served. Other clients and the fault runs have not tried it, so it is only in the history.

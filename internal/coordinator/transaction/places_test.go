@@ -242,6 +242,19 @@ func TestAnEmptyTransactionAbortsThoughItsAddRequestWasLost(t *testing.T) {
 	}
 }
 
+func TestALateAddAtANewOwnerLetsNoAbortReverseACommit(t *testing.T) {
+	r := newRig(t)
+	p := r.committed()
+	r.takeOver()
+	outcomeOf(r, r.add(p, a)) // a copy of the committed transaction's, on a connection from before
+	r.connect()
+	if _, err := outcomeOf(r, r.end(p, abort)); err == nil {
+		known.Shows(t, "reversed-by-a-late-add", "the abort of a committed transaction succeeds")
+	} else if err != kerr.InvalidTxnState {
+		t.Fatal(err)
+	}
+}
+
 func TestAFullShardFencesATransactionWhosePlacesItCannotHold(t *testing.T) {
 	r := newRig(t)
 	r.maxBytes = smallShard
