@@ -19,6 +19,8 @@ const (
 	maxSearchAttempts = 3
 	// maxFollowers is how many of the batches after the wanted one a search notes. Their retries come next.
 	maxFollowers = 16
+	// patientReads is how often a search reads before it takes timestamps for a sign of a new start. They may also just have fallen.
+	patientReads = 12
 )
 
 // A search is for one batch of one producer, which is from lo up to hi if it is in the log at all.
@@ -30,9 +32,9 @@ type search struct {
 	log   Log
 	// The batch is not from start up to next. The next start is a stride back from hi.
 	start, next, stride int64
-	failures            int
-	// newStarts says that a later sequence which was made earlier ends the search: see [Recall.findBatch].
-	newStarts bool
+	failures, reads     int
+	// newStarts says that a later sequence which was made earlier cuts the search short, and seemsNew that it has met one: see [Recall.findBatch].
+	newStarts, seemsNew bool
 }
 
 // A Log is a partition's committed batches, as of one moment.
@@ -103,7 +105,7 @@ func (r *Recall) searchSince(ctx context.Context, current func() (Log, error), s
 
 // narrow goes on from where it last failed.
 func (s *search) narrow(ctx context.Context) error {
-	for s.next = max(s.next, s.lo); s.lo < s.hi; {
+	for s.next = max(s.next, s.lo); s.lo < s.hi && (!s.seemsNew || s.reads < patientReads); {
 		if err := s.pace(); err != nil {
 			return err
 		}
@@ -111,6 +113,7 @@ func (s *search) narrow(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
+		s.reads++
 		switch s.next, s.failures = next, 0; {
 		case s.start <= s.lo:
 			s.lo = max(s.lo, next)
@@ -168,9 +171,8 @@ func (s *search) look(data []byte) {
 			s.Finding, s.hi = OtherBatch, 0
 		case wrap(stored.First-wanted.First) > math.MaxInt32/2:
 			s.lo = max(s.lo, b.NextOffset())
-		case s.newStarts && stored.madeBefore(wanted):
-			s.hi = 0
 		default:
+			s.seemsNew = s.seemsNew || s.newStarts && stored.madeBefore(wanted)
 			if s.hi = min(s.hi, b.BaseOffset()); s.Finding == NoBatch && !stored.madeBefore(wanted) {
 				s.Finding = LaterBatch
 			}
