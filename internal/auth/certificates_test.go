@@ -11,6 +11,7 @@ import (
 	"testing"
 
 	"driftlog/internal/auth/localca"
+	"driftlog/test/known"
 )
 
 func TestATLSSessionIsResumedOnlyWhileItsClientsCAIsTrusted(t *testing.T) {
@@ -92,5 +93,23 @@ func TestAFileThatIsCutShortAfterItsFirstCertificateIsRefused(t *testing.T) {
 	os.WriteFile(file, slices.Concat(first, slices.Concat(lineLost...)), 0o600)
 	if _, err := (CertificateFiles{file, node.File, ca.File}).load(); err == nil {
 		t.Error("a certificate that has lost a line is taken")
+	}
+}
+
+func TestAChainWhoseSecondCertificateIsGarbledIsRefused(t *testing.T) {
+	ca, err := localca.New(t.TempDir())
+	if err != nil {
+		t.Fatal(err)
+	}
+	node, err := ca.Issue("node")
+	if err != nil {
+		t.Fatal(err)
+	}
+	first, _ := os.ReadFile(node.File)
+	second, _ := os.ReadFile(ca.File)
+	lines, file := bytes.SplitAfter(second, []byte("\n")), filepath.Join(t.TempDir(), "chain.pem")
+	os.WriteFile(file, slices.Concat(first, slices.Concat(slices.Insert(lines, 3, lines[2])...)), 0o600)
+	if _, err := (CertificateFiles{file, node.File, ca.File}).load(); err == nil {
+		known.Shows(t, "garbled-chain", "a certificate that has one line twice is taken")
 	}
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"driftlog/internal/format"
+	"driftlog/test/known"
 )
 
 // withSubject logs in by a certificate, whose subject is written last part first. The session is the one that another node gets.
@@ -113,5 +114,15 @@ func TestADenialThatCouldMatchNobodyIsRefused(t *testing.T) {
 		if result := resp.(*kmsg.CreateACLsResponse).Results[0]; (result.ErrorCode == 0) != taken {
 			t.Errorf("%q got %+v", denial, result)
 		}
+	}
+}
+
+// A certificate has the parts of one set in a fixed order, in which these two are spelt OU=x+O=y.
+func TestADenialWithItsSetInAnotherOrderIsRefused(t *testing.T) {
+	resp := newRig(t).ask(&kmsg.CreateACLsRequest{Creations: []kmsg.CreateACLsRequestCreation{{
+		ResourceType: kmsg.ACLResourceTypeTopic, ResourceName: "a", ResourcePatternType: literal, Principal: "User:O=y+OU=x+CN=o", Host: "*", Operation: Read, PermissionType: deny,
+	}}})
+	if resp.(*kmsg.CreateACLsResponse).Results[0].ErrorCode == 0 {
+		known.Shows(t, "denial-out-of-order", "it is taken")
 	}
 }

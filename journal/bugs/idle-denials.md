@@ -14,3 +14,8 @@ An independent review found that the first fix judged earlier builds' spelling p
 **The tests.** `TestADenialThatCouldMatchNobodyIsRefused` has twelve more cases that were taken before, and `TestADenialHoldsInEverySpellingOfASubjectNewOrOld` one.
 
 **The cost.** A user whose name has `=` must exist before it can be denied anything. Stored denials are not checked again.
+
+## Still open
+
+Independent tests of these fixes left two cases, for which no fix has been tried. A denial with the parts of a `+` set in another order is taken (`denial-out-of-order`, `TestADenialWithItsSetInAnotherOrderIsRefused`).
+And `ReadPEM` checks only a certificate's outer length, so a garbled one passes (`garbled-chain`, `TestAChainWhoseSecondCertificateIsGarbledIsRefused`).

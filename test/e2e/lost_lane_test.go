@@ -10,6 +10,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kgo"
 
 	"driftlog/internal/format"
+	"driftlog/test/known"
 )
 
 func TestALaneThatHasLostEveryObjectIsNotBegunAgain(t *testing.T) { loseALane(t, false) }
@@ -53,4 +54,24 @@ func loseALane(t *testing.T, recordIsBack bool) {
 	putBack()
 	replaceNodes(c.ctx, t, c.Cluster, 1)
 	c.wantWhole()
+}
+
+func TestVerifyPassesALostLaneOnlyOnceAllItsEventsAreBack(t *testing.T) {
+	c, aside := layShortCatalog(t), t.TempDir()
+	whole, err := runVerify(c.ctx, t, c.StoreURL)
+	must(t, err)
+	for _, folder := range []string{"packs", "checkpoint-parts", "checkpoints", "segments", "epochs"} {
+		if err := os.Rename(filepath.Join(c.bucket, folder), filepath.Join(aside, folder)); !os.IsNotExist(err) {
+			must(t, err)
+		}
+	}
+	report, err := runVerify(c.ctx, t, c.StoreURL)
+	for ; err != nil; report, err = runVerify(c.ctx, t, c.StoreURL) {
+		key := report.Problems[0].Key
+		must(t, os.MkdirAll(filepath.Dir(filepath.Join(c.bucket, key)), 0o700))
+		must(t, os.Rename(filepath.Join(aside, key), filepath.Join(c.bucket, key)))
+	}
+	if report.Events < whole.Events {
+		known.Shows(t, "lane-half-back", "verify passes with %d events of %d", report.Events, whole.Events)
+	}
 }

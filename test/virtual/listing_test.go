@@ -175,7 +175,7 @@ func TestAListingHasTheGroupsOfANodeThatItsClientHasNotHeardOf(t *testing.T) {
 		startListed(t, c)
 		c.Nodes()[0].Stop()
 		former := c.Nodes()
-		c.Start(1)
+		newcomer := c.Start(1)[0]
 		time.Sleep(time.Minute)
 		listed := map[string]bool{}
 		for _, n := range former {
@@ -183,6 +183,9 @@ func TestAListingHasTheGroupsOfANodeThatItsClientHasNotHeardOf(t *testing.T) {
 		}
 		if len(listed) < listedNames {
 			known.Shows(t, "moved-while-listed", "the two lists have %d groups of %d", len(listed), listedNames)
+		}
+		if listAt(t, c, c.Client(kgo.SeedBrokers(newcomer.Address)).SeedBrokers()[0], listed); len(listed) != listedNames {
+			t.Errorf("with the new node's list there are %d groups of %d", len(listed), listedNames)
 		}
 	})
 }

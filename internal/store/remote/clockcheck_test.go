@@ -3,6 +3,8 @@ package remote
 import (
 	"testing"
 	"time"
+
+	"driftlog/test/known"
 )
 
 func TestTheStoresClockIsBelievedOnlyWhileThisMachinesBearItOut(t *testing.T) {
@@ -158,5 +160,16 @@ func TestADateThatIsALittleBehindStampsNothingEarly(t *testing.T) {
 				t.Fatalf("%v after the jump, a stamp is %v early", at-jumpAt, now.wall.Sub(c.latest(now)))
 			}
 		}
+	}
+}
+
+func TestANodeThatStartsWhileTheStoreIsALittleBehindStampsNothingEarly(t *testing.T) {
+	var c ClockCheck
+	now := moment{wall: time.Date(2030, time.January, 1, 0, 0, 0, 0, time.UTC)}
+	c.hear(&storeClock{newest: now.wall.Add(-55 * time.Second)}, now, now)
+	if early := now.wall.Sub(c.latest(now)); early > time.Minute {
+		t.Errorf("the stamp is %v early", early)
+	} else if early > maxLead {
+		known.Shows(t, "date-behind-at-start", "the stamp is %v early", early)
 	}
 }
