@@ -39,11 +39,6 @@ func ParseCatalogKey(key string) (slot int64, err error) {
 	return slot, nil
 }
 
-// OpenedPrefix has an object for each lane that has had an owner. A lane's other keys may all be lost together, as by a restore that leaves its folders out.
-const OpenedPrefix = "opened/"
-
-func OpenedKey(lane LaneID) string { return fmt.Sprintf("%s%05d", OpenedPrefix, lane) }
-
 // CatalogSlotDecoder is [DecodeCatalogSlot] for an object that has to be one particular slot.
 func CatalogSlotDecoder(number int64) func(object []byte) (*CatalogSlot, error) {
 	return func(object []byte) (*CatalogSlot, error) {
@@ -53,15 +48,4 @@ func CatalogSlotDecoder(number int64) func(object []byte) (*CatalogSlot, error) 
 		}
 		return slot, err
 	}
-}
-
-// EncodeOpened says that a lane has committed every slot before next. It borrows the form of an open record.
-func EncodeOpened(lane LaneID, next Position) []byte {
-	word := Open{Lane: lane, Epoch: next.Epoch, ClosingSeal: next.Slot}
-	return word.Encode()
-}
-
-func DecodeOpened(object []byte) (next Position, err error) {
-	word, err := DecodeOpen(object)
-	return Position{Epoch: word.Epoch, Slot: word.ClosingSeal}, err
 }

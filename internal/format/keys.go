@@ -17,7 +17,7 @@ import (
 //	greeters/ID                              the oldest clients that it has met    only hints
 //	members/NODE, knock                      who is alive                          only hints
 //	epochs/LANE/EPOCH                        open records                          kept forever
-//	opened/LANE                              a slot that the lane has reached      kept forever
+//	milestones/LANE/~EPOCH/~SLOT             how far the lane has come             the newest two are kept
 //	segments/LANE/EPOCH/SLOT                 segments and seals                    closing seals are kept forever
 //	segments/trials/NODE                     a node's trial of the store           deleted at once
 //	checkpoints/LANE/~EPOCH/~SLOT            checkpoints
@@ -58,7 +58,7 @@ var NumberedPrefixes = [...]string{CatalogPrefix + "0", EpochsPrefix + "0", "seg
 
 // LastingPrefixes begin the keys of all objects that are more than a hint, and that only Driftlog may delete.
 var LastingPrefixes = [...]string{
-	ClusterKey, CatalogPrefix, CatalogCopiesPrefix, IDBlocksPrefix, IDBlockCopiesPrefix, BrokersPrefix, EpochsPrefix, OpenedPrefix,
+	ClusterKey, CatalogPrefix, CatalogCopiesPrefix, IDBlocksPrefix, IDBlockCopiesPrefix, BrokersPrefix, EpochsPrefix, MilestonesPrefix,
 	"segments/", "checkpoints/", "checkpoint-parts/", SpillsPrefix, "packs/", UnsafePrefix,
 }
 

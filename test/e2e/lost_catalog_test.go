@@ -6,7 +6,6 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -35,10 +34,6 @@ func layShortCatalog(t *testing.T) *shortCatalog {
 		topic.produce(c.ctx, c.Brokers(), 3)
 		c.topics = append(c.topics, topic)
 	}
-	comesToSay(c.ctx, t, func() string { // it is written in the background
-		opened, _ := filepath.Glob(filepath.Join(c.bucket, format.OpenedKey(0)+".*"))
-		return strings.Join(opened, " ")
-	}, format.OpenedKey(0))
 	must(t, c.Nodes()[0].Terminate())
 	slots, err := filepath.Glob(filepath.Join(c.bucket, format.CatalogPrefix, "0*.*"))
 	must(t, err)

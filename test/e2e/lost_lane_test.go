@@ -10,7 +10,6 @@ import (
 	"github.com/twmb/franz-go/pkg/kgo"
 
 	"driftlog/internal/format"
-	"driftlog/test/known"
 )
 
 func TestALaneThatHasLostEveryObjectIsNotBegunAgain(t *testing.T) { loseALane(t, false) }
@@ -72,6 +71,6 @@ func TestVerifyPassesALostLaneOnlyOnceAllItsEventsAreBack(t *testing.T) {
 		must(t, os.Rename(filepath.Join(aside, key), filepath.Join(c.bucket, key)))
 	}
 	if report.Events < whole.Events {
-		known.Shows(t, "lane-half-back", "verify passes with %d events of %d", report.Events, whole.Events)
+		t.Errorf("verify passes with %d events of %d", report.Events, whole.Events)
 	}
 }

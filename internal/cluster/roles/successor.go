@@ -110,6 +110,7 @@ func (h *Successor) Report(c *cluster.Core) {
 
 func (h *Successor) step(ctx context.Context, role routing.Role, latency time.Duration) (won *fold.State, again time.Duration, err error) {
 	h.watching = h.watching && counts(role, latency)
+	h.MayHaveMissedOffers = role.Patience.At(latency) > cluster.ShortPatience.At(latency)
 	switch state := h.State(); {
 	case h.HandedOver():
 		return h.takeOver(ctx)
@@ -125,7 +126,9 @@ func (h *Successor) step(ctx context.Context, role routing.Role, latency time.Du
 	case h.watching && role.Action == routing.Watch && state != nil && state.Next.Epoch == role.Epoch && h.now() >= h.stalledAt:
 		// The last look is the seal itself, which loses to an owner that has moved on.
 		h.watching = false
-		if sealed, err := h.SealNext(ctx); !sealed {
+		if sealed, err := h.SealNext(ctx); errors.Is(err, chain.ErrOvertaken) {
+			return nil, h.now(), nil
+		} else if !sealed {
 			return nil, h.now(), err
 		}
 		return h.takeOver(ctx)
@@ -152,7 +155,7 @@ func (h *Successor) look(ctx context.Context, role routing.Role, latency time.Du
 		return nil, began + chain.PulseInterval, nil
 	case progress.Ownerless && role.Action == routing.Watch:
 		return h.takeOver(ctx)
-	case !progress.Advanced && !h.watching && role.Patience.At(latency) > cluster.ShortPatience.At(latency):
+	case !progress.Advanced && !h.watching && h.MayHaveMissedOffers:
 		// A standby that missed offers may be watching a collected slot. Rule 3 would say so
 		// too, but only after a wait that would then have to be repeated.
 		if behind, err := h.Recheck(ctx); behind || err != nil {

@@ -22,7 +22,8 @@
 //	tip.go       how far a chain has been folded
 //	owner.go     [Owner], a state machine: cut, put, commit, release. waiters.go is who hears of that,
 //	             effects.go what it asks of its driver, and pace.go when it writes
-//	takeover.go  sealing, and opening the next epoch
+//	takeover.go  sealing, and opening the next epoch. losses.go tells a lost object from the
+//	             end, with the help of milestones.go
 //	follower.go  [Follower], a sequential procedure over a [store.Client] that reads a chain, from
 //	             the checkpoint that checkpoints.go finds. leap.go is for readers that have no owner
 //	collect.go   which slots may be deleted

@@ -32,6 +32,8 @@ type Follower struct {
 	AskPeers func(followed bool) (answer func() format.Position)
 	// Cold, if set, is told of a read that is far longer than any of a lane with a recent checkpoint.
 	Cold ColdReader
+	// MayHaveMissedOffers says that the owner may have gone far past its last offer, as while this node was paused or cut off.
+	MayHaveMissedOffers bool
 
 	client store.Client
 	lane   format.LaneID

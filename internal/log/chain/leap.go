@@ -180,8 +180,10 @@ func (f *Follower) Confirm(ctx context.Context, slots int, folded func()) error 
 		case err != nil:
 			return err
 		case behind:
-		case !f.knowsCommitted(f.next()):
+		case !f.knowsCommitted(f.next()) && f.witnessed.Epoch <= f.next().Epoch:
 			return nil
+		case doubted == f.next() && !f.knowsCommitted(doubted):
+			return format.InObject(format.OpenKey(f.lane, doubted.Epoch+1), errLost)
 		case doubted == f.next():
 			return format.InObject(format.SlotKey(f.lane, doubted), errLost)
 		default:

@@ -3,6 +3,7 @@ package lane
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 
 	"driftlog/internal/format"
 	"driftlog/internal/log/chain"
@@ -25,6 +26,8 @@ type SharedLog struct {
 	// log is nil until it is offered a state, and again after a segment that it could not fold.
 	log     *Log
 	release fold.Release
+	// milestone is the newest that the lane had when it was first confirmed, or nil.
+	milestone atomic.Pointer[format.Position]
 }
 
 // SharedMemory is where a [SharedLog]'s bodies are.
@@ -139,9 +142,27 @@ func (s *SharedLog) Leap(ctx context.Context, client store.Client, cold chain.Co
 	return more, err
 }
 
-// Confirm is [chain.Follower.Confirm].
+// Confirm is [chain.Follower.Confirm]. The first looks for a milestone too, so that a lane which has lost its end is not served as whole.
 func (s *SharedLog) Confirm(ctx context.Context, client store.Client, slots int, folded func()) error {
-	return s.follow(ctx, client, func(f *chain.Follower) error { return f.Confirm(ctx, slots, folded) })
+	return s.follow(ctx, client, func(f *chain.Follower) error {
+		if known := s.milestone.Load(); known != nil {
+			f.Witness(*known)
+			return f.Confirm(ctx, slots, folded)
+		}
+		found := chain.FindMilestone(ctx, client, s.lane)
+		if err := f.Confirm(ctx, slots, folded); err != nil {
+			return err
+		}
+		milestone, err := found()
+		if err != nil {
+			return err
+		}
+		if s.milestone.Store(&milestone); !f.Seen().Before(milestone) {
+			return nil
+		}
+		f.Witness(milestone)
+		return f.Confirm(ctx, 0, folded)
+	})
 }
 
 // follow runs a follower from the log's end, and holds no lock while that waits.

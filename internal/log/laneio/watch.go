@@ -20,7 +20,7 @@ const causeDamage, causeStore = "damage", "store"
 const choreRead = "read"
 
 // ownersChores begin with a takeover, and may fail before the next scrape.
-var ownersChores = []string{"pack", "merge", "checkpoint", "collect", "expire", "bury", "let-go", "sweep", "sweep-chain", "rewrite", "clean", "spill", "release", "adopt"}
+var ownersChores = []string{"pack", "merge", "checkpoint", "collect", "expire", "bury", "let-go", "sweep", "sweep-chain", "rewrite", "clean", "spill", "release", "adopt", "milestone"}
 
 // A Watch reports on one chore, of a lane or of the node, in the log and in the metrics.
 // Its methods are called by the chore's own goroutine.

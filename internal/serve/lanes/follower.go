@@ -95,8 +95,7 @@ func (f *Follower) loopOnLane(ctx context.Context, id format.LaneID, offers <-ch
 func (f *Follower) Follow(ctx context.Context, id format.LaneID, offers <-chan []byte) *fold.State {
 	successor := roles.NewSuccessor(f.Store, id, f.Self, f.Now, format.NewNonce)
 	successor.AskPeers = func(followed bool) func() format.Position {
-		state := successor.State()
-		return f.withOpened(ctx, state, f.witnesses.ask(ctx, id, f.Cluster.View().Nodes, state.Owner, followed, f.AskSeen))
+		return f.witnesses.ask(ctx, id, f.Cluster.View().Nodes, successor.State().Owner, followed, f.AskSeen)
 	}
 	cold := f.Replicas.ReadToTake(id, successor.State)
 	for ctx.Err() == nil {

@@ -9,6 +9,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"driftlog/internal/cluster"
+	"driftlog/internal/cluster/mesh"
 	"driftlog/internal/cluster/placement"
 	"driftlog/internal/cluster/roles"
 	"driftlog/internal/cluster/routing"
@@ -54,6 +55,8 @@ type ownership struct {
 	owner     *Owner
 	decisions *roles.Ownership
 	over      chan struct{}
+	// moved rings for each commit.
+	moved mesh.Bell
 	// handedOver is set before over is closed.
 	handedOver bool
 }
@@ -62,7 +65,7 @@ type ownership struct {
 func (o *Owner) Own(ctx context.Context, state *fold.State) {
 	o.Metadata.CatchUpWith(ctx, state)
 	o.Metadata.NoteVersion(state.Version)
-	t := &ownership{owner: o, over: make(chan struct{})}
+	t := &ownership{owner: o, over: make(chan struct{}), moved: mesh.NewBell()}
 	holdings := state.Holdings()
 	l := laneio.New(o.Lanes, state, t)
 	t.decisions = o.Ownerships.Begin(l.ID, l, holdings)
@@ -76,7 +79,7 @@ func (o *Owner) Own(ctx context.Context, state *fold.State) {
 	ctx, cancel := context.WithCancel(ctx)
 	var tasks sync.WaitGroup
 	tasks.Go(func() { o.Cluster.Watch(ctx, t.decisions.Obey) })
-	tasks.Go(func() { o.noteOpened(ctx, l) })
+	tasks.Go(func() { t.leaveMilestones(ctx, l) })
 	tasks.Go(func() { o.move(ctx, l, "release", t.send) })
 	tasks.Go(func() { o.move(ctx, l, "adopt", t.decisions.Receive) })
 	tasks.Go(func() {
@@ -98,11 +101,13 @@ func (o *Owner) Own(ctx context.Context, state *fold.State) {
 
 // leaveReceipt is for a node that is stopping, and may be the last to know how far a lane came.
 func (o *Owner) leaveReceipt(l *laneio.Lane) {
-	var receipt store.Request
-	l.Inspect(func(state *fold.State) { receipt = state.Receipt() })
+	tip := tipOf(l)
 	ctx, cancel := context.WithTimeout(context.Background(), o.ReceiptPatience())
 	defer cancel()
-	store.Do(ctx, o.Store, receipt) // nothing that was acknowledged depends on it
+	// Nothing that was acknowledged depends on either.
+	milestone := o.Store.Start(ctx, tip.Milestone(store.Flush))
+	store.Do(ctx, o.Store, tip.Receipt())
+	milestone.Wait()
 }
 
 // ReceiptPatience ends in time for the exit, however late a slow store has let the hand-over be.
@@ -138,6 +143,7 @@ func (o *Owner) move(ctx context.Context, l *laneio.Lane, side string, step func
 func (t *ownership) Committed(l *laneio.Lane, c lane.Commit) {
 	t.decisions.Committed(c)
 	t.owner.Feeds.Committed(l, c)
+	t.moved.Ring()
 }
 
 func (t *ownership) Ended(l *laneio.Lane, end chain.End) {

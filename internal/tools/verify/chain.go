@@ -45,12 +45,7 @@ func (a *audit) checkLane(id format.LaneID) *laneAudit {
 		audit: a, id: id, opens: map[format.Epoch]format.Open{}, slots: map[format.Position]slot{},
 		lastEpoch: format.NoEpoch, committed: format.Position{Epoch: format.NoEpoch},
 	}
-	for key, data := range a.read(a.list(format.OpenedKey(id))) { // before all that it speaks of
-		next, err := format.DecodeOpened(data)
-		if a.problem(key, err); err == nil {
-			c.proves(next)
-		}
-	}
+	c.readMilestones() // before all that they speak of
 	checkpoints := a.list(format.CheckpointsPrefix(id))
 	states := c.loadCheckpoints(checkpoints)
 	// Packs come after segments, so they are listed before them.
@@ -74,6 +69,20 @@ func (a *audit) checkLane(id format.LaneID) *laneAudit {
 	c.expect(packs)
 	a.readPacks(packs)
 	return c
+}
+
+func (c *laneAudit) readMilestones() {
+	milestones := c.list(format.LaneMilestonesPrefix(c.id))
+	for _, object := range milestones {
+		if next, stray := format.ParseMilestoneKey(c.id, object.Key); stray == nil {
+			c.proves(next)
+		}
+	}
+	for key, data := range c.read(milestones) {
+		if next, stray := format.ParseMilestoneKey(c.id, key); stray == nil && !bytes.Equal(data, format.EncodeMilestone(c.id, next)) {
+			c.problem(key, format.Damaged("not this milestone: it may be deleted"))
+		}
+	}
 }
 
 func (c *laneAudit) hasSegment() bool {
