@@ -10,6 +10,7 @@ import (
 	"driftlog/internal/catalog"
 	"driftlog/internal/cluster/roster"
 	"driftlog/internal/format"
+	"driftlog/internal/log/laneio"
 	"driftlog/internal/store"
 	"driftlog/internal/store/driver"
 	"driftlog/internal/store/race"
@@ -96,5 +97,21 @@ func (f *bucketFlags) openCatalog(ctx context.Context, use bucketUse) (heldCatal
 	keys.UseMark(mark)
 	noNodes := func() catalog.Layout { return catalog.Layout{} }
 	held := heldCatalog{catalog.New(client, noNodes, func() {}), client}
-	return held, keys.InError(held.Refresh(ctx))
+	return held, keys.InError(held.readToEnd(ctx))
+}
+
+// readToEnd asks the lanes too. Only they may know of a last slot that the store has lost together with its copy.
+func (h heldCatalog) readToEnd(ctx context.Context) error {
+	if err := h.Refresh(ctx); err != nil {
+		return err
+	}
+	var lanes []format.LaneID
+	for id := range format.LaneID(max(1, h.Snapshot().Lanes())) {
+		lanes = append(lanes, id)
+	}
+	demands, err := laneio.ReadDemands(ctx, store.Impatient(h.client), lanes)
+	if h.Expect(demands.CatalogSlots); err != nil || !h.Short() {
+		return err
+	}
+	return h.Refresh(ctx)
 }

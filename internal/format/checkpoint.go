@@ -30,6 +30,7 @@ type Checkpoint struct {
 	Producers    []ProducerTable
 	Earlier      []CheckpointParts
 	Version      Version
+	Needs        Needs
 }
 
 // CheckpointParts names the parts of one checkpoint.
@@ -150,6 +151,7 @@ func (c *Checkpoint) tagged() []tagged {
 		taggedVersion(6, &c.Version),
 		taggedList(8, SplitReleases, &c.Moves.AlsoTo, (*Encoder).Lane, (*Decoder).Lane),
 		taggedParts(20, partitions),
+		taggedNeeds(29, &c.Needs),
 		taggedRoots(30, c.History.Roots),
 	}
 }

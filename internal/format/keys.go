@@ -18,6 +18,7 @@ import (
 //	members/NODE, knock                      who is alive                          only hints
 //	epochs/LANE/EPOCH                        open records                          kept forever
 //	milestones/LANE/~EPOCH/~SLOT             how far the lane has come             the newest two are kept
+//	transactional/LANE                       the lane needs others                kept forever
 //	segments/LANE/EPOCH/SLOT                 segments and seals                    closing seals are kept forever
 //	segments/trials/NODE                     a node's trial of the store           deleted at once
 //	checkpoints/LANE/~EPOCH/~SLOT            checkpoints
@@ -58,7 +59,7 @@ var NumberedPrefixes = [...]string{CatalogPrefix + "0", EpochsPrefix + "0", "seg
 
 // LastingPrefixes begin the keys of all objects that are more than a hint, and that only Driftlog may delete.
 var LastingPrefixes = [...]string{
-	ClusterKey, CatalogPrefix, CatalogCopiesPrefix, IDBlocksPrefix, IDBlockCopiesPrefix, BrokersPrefix, EpochsPrefix, MilestonesPrefix,
+	ClusterKey, CatalogPrefix, CatalogCopiesPrefix, IDBlocksPrefix, IDBlockCopiesPrefix, BrokersPrefix, EpochsPrefix, MilestonesPrefix, DependentsPrefix,
 	"segments/", "checkpoints/", "checkpoint-parts/", SpillsPrefix, "packs/", UnsafePrefix,
 }
 

@@ -30,7 +30,7 @@ var MarkKey = CatalogKey(0)
 
 // markedPrefixes leave out what is the same for any cluster, is only a hint, or can only waste a number.
 var markedPrefixes = [...]string{
-	"segments/0", "packs/", "checkpoints/", "checkpoint-parts/", EpochsPrefix, MilestonesPrefix, SpillsPrefix, SparsePrefix, CatalogPrefix, CatalogCopiesPrefix, CatalogCheckpointsPrefix,
+	"segments/0", "packs/", "checkpoints/", "checkpoint-parts/", EpochsPrefix, MilestonesPrefix, DependentsPrefix, SpillsPrefix, SparsePrefix, CatalogPrefix, CatalogCopiesPrefix, CatalogCheckpointsPrefix,
 }
 
 func takesMark(key string) bool {

@@ -25,6 +25,8 @@ type Segment struct {
 	Upkeep       Upkeep
 	// Placement takes effect after all the rest.
 	Placement Placement
+	// Needs are those that the lane did not have yet.
+	Needs Needs
 }
 
 // A Run is the batches that a segment adds to one partition.
@@ -103,6 +105,7 @@ func (s *Segment) tagged() []tagged {
 		taggedBound(12, s.Upkeep.Release),
 		taggedRunParts(20, s.Runs),
 		taggedParts(22, moved),
+		taggedNeeds(29, &s.Needs),
 		taggedList(30, Compaction, &s.Upkeep.Bases, (*Encoder).baseNotice, (*Decoder).baseNotice),
 		taggedCopies(32, &s.Upkeep.Copies),
 		taggedRoots(34, s.Upkeep.movedRoots()),
@@ -249,7 +252,7 @@ const WatchRecordKind, ClockRecordKind = 6, 7
 const FirstTransactionKind, LastTransactionKind = 8, 18
 
 func (e *Encoder) shardRecord(r ShardRecord) {
-	if len(r.Value) > 0 && r.Key != "" && r.Key[0] >= FirstTransactionKind && r.Key[0] <= LastTransactionKind {
+	if len(r.Value) > 0 && r.OfTransaction() {
 		e.uses(Transactions)
 	}
 	if len(r.Value) > 0 && r.Key != "" && (r.Key[0] == WatchRecordKind || r.Key[0] == ClockRecordKind) {

@@ -30,7 +30,7 @@ func (n *Node) joinParts() {
 		Feeds: n.source, Replicas: n.replicas, Lost: n.checks.CheckLostLane, Serving: n.serving.Load, Moved: n.metrics.moves,
 	}
 	n.follower = lanes.Follower{
-		Self: n.self.ID, Cluster: n.cluster, Store: n.store, Replicas: n.replicas, Owned: &n.owned, Own: n.owner.Own,
+		Self: n.self.ID, Cluster: n.cluster, Store: n.store, Replicas: n.replicas, Owned: &n.owned, Own: n.owner.Own, Needed: n.dependents.Needed,
 		AwaitFirstRace: func(ctx context.Context) { n.racer.AwaitFirstRace(ctx) }, // the racer is made later
 		Now:            n.now, Logger: n.logger, Taken: n.metrics.takeovers,
 	}

@@ -31,6 +31,7 @@ import (
 	"driftlog/internal/pause"
 	"driftlog/internal/serve/feed"
 	"driftlog/internal/serve/forward"
+	"driftlog/internal/serve/lanes"
 	"driftlog/internal/serve/metadata"
 	"driftlog/internal/serve/reading"
 	"driftlog/internal/serve/replica"
@@ -160,6 +161,7 @@ func (n *Node) assemble(ctx context.Context) error {
 	}
 	n.store.UseMark(mark, nil)
 	n.keys.UseMark(mark)
+	n.dependents = lanes.FindDependents(ctx, n.store, n.logger)
 
 	var record format.Cluster
 	reads, readsCtx := errgroup.WithContext(ctx)
@@ -244,7 +246,7 @@ func (n *Node) laneConfig(ctx context.Context) laneio.Config {
 	return laneio.Config{
 		Store: n.store, Tail: tail, Cold: cold, Topics: &n.topics,
 		Metrics: laneio.NewMetrics(n.registry, tail, cold), Limits: limits, Logger: n.logger,
-		Budget: n.budget, Send: n.sendMessages, RootBytes: n.rootBytes,
+		Budget: n.budget, Send: n.sendMessages, RootBytes: n.rootBytes, Progress: &lane.Progress{}, NotifyShards: n.notifyShards,
 
 		Recaller: laneio.NewRecaller(n.store, memory.Spills), Cleaner: laneio.NewCleaner(memory.Pass),
 	}
@@ -267,7 +269,7 @@ func (n *Node) assembleReads() {
 	n.source = feed.NewSource(n.cluster.View, n.pauses, metrics)
 	n.replicas = replica.New(replica.Config{
 		Cluster: n.cluster, Lanes: &n.lanes, Pauses: n.pauses, MaxLeaps: n.config.maxLeaps(), Feeds: metrics, Registry: n.registry,
-		Owned: n.owned.Lane,
+		Owned: n.owned.Lane, Needed: n.dependents.Needed,
 	})
 	n.reads = &reading.Router{
 		View: n.cluster.View, Topic: n.topics.TopicByID, Lanes: &n.lanes, Replicas: n.replicas, Pauses: n.pauses, Stacks: laneio.NewSharedMemory(n.config.memory().Stacks),

@@ -20,7 +20,7 @@ const partsService mesh.Service = "driftlog-parts"
 
 func (n *Node) newCourier() *courier.Courier {
 	return courier.New(courier.Config{
-		Self: n.self.ID, Deliver: n.recipients.Deliver,
+		Self: n.self.ID, Deliver: n.recipients.Deliver, Progress: n.lanes.Progress,
 		Owner: func(m part.Message) *format.Statement {
 			if shard, ok := m.Shard(); ok {
 				return n.cluster.View().ShardOwner(shard)
@@ -61,6 +61,15 @@ func (n *Node) sendMessages(messages []part.Message) {
 			n.hangUpOn(m.Producer.ID)
 		} else {
 			n.courier.Send(m)
+		}
+	}
+}
+
+func (n *Node) notifyShards(shards uint64) {
+	view := n.cluster.View()
+	for shard := range format.Shard(format.Shards) {
+		if shards&(1<<shard) != 0 {
+			n.courier.Notify(view.ShardOwner(shard))
 		}
 	}
 }

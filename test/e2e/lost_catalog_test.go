@@ -12,7 +12,6 @@ import (
 	"driftlog/internal/format"
 	"driftlog/internal/tools/localcluster"
 	"driftlog/internal/tools/verify"
-	"driftlog/test/known"
 )
 
 // A shortCatalog is a stopped cluster with two topics that have events. The last slot of its catalog made the second.
@@ -109,8 +108,12 @@ func TestANodeWhoseLaneIsAheadOfTheCatalogRefusesUntilTheSlotIsBack(t *testing.T
 
 func TestNoCommandTakesALostSlotOfWhichOnlyALaneKnows(t *testing.T) {
 	c := layShortCatalog(t)
-	key, _ := c.lose(format.CatalogKey(c.last), format.CatalogCopyKey(c.last))
-	if exec.CommandContext(c.ctx, binary, "user", "set", "eve", "--store", c.StoreURL).Run() == nil {
-		known.Shows(t, "lost-last-slot", "user set has written %s anew", key)
+	key, putBack := c.lose(format.CatalogKey(c.last), format.CatalogCopyKey(c.last))
+	for _, args := range [][]string{{"user", "set", "eve"}, {"user", "list"}} {
+		wantOneLineAndExit1(t, exec.CommandContext(c.ctx, binary, append(args, "--store", c.StoreURL)...), key)
 	}
+	putBack()
+	must(t, exec.CommandContext(c.ctx, binary, "user", "list", "--store", c.StoreURL).Run())
+	replaceNodes(c.ctx, t, c.Cluster, 1)
+	c.wantWhole()
 }

@@ -18,6 +18,7 @@ import (
 
 	"driftlog/internal/cluster/mesh"
 	"driftlog/internal/format"
+	"driftlog/internal/log/lane"
 	"driftlog/internal/log/part"
 	"driftlog/internal/timing"
 )
@@ -44,6 +45,8 @@ type Config struct {
 	Errand func(to format.NodeID, messages []byte)
 	// Deliver gives messages to this node's lanes and shards, and never to another node. It must not keep the slice.
 	Deliver func([]part.Message)
+	// Progress may be nil.
+	Progress *lane.Progress
 }
 
 // A Courier is one node's end of all its connections.
@@ -81,14 +84,14 @@ func (c *Courier) Counts() (sent, dropped int64) { return c.sent.Load(), c.dropp
 
 // Send only queues a message, even one for this node. So it may be called under any lock.
 func (c *Courier) Send(m part.Message) {
-	if owner := c.config.Owner(m); owner != nil && c.enqueue(owner, m) {
+	if owner := c.config.Owner(m); owner != nil && c.enqueue(owner, m.Encode) {
 		c.sent.Add(1)
 	} else {
 		c.dropped.Add(1)
 	}
 }
 
-func (c *Courier) enqueue(to *format.Statement, m part.Message) bool {
+func (c *Courier) enqueue(to *format.Statement, encode func(*format.Encoder)) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	q := c.queues[to.ID]
@@ -105,7 +108,7 @@ func (c *Courier) enqueue(to *format.Statement, m part.Message) bool {
 		q.frame.Raw(make([]byte, mesh.LengthBytes))
 		q.due <- struct{}{}
 	}
-	m.Encode(&q.frame)
+	encode(&q.frame)
 	c.bytes += len(q.frame.Buf) - before
 	return true
 }
@@ -139,9 +142,10 @@ func (c *Courier) carry(to *format.Statement, q *queue) {
 	go l.run(ctx, c.config.Dial, to)
 	idle := time.NewTimer(timing.KeepIdle)
 	for frame := c.next(to.ID, q, idle); frame != nil; frame = c.next(to.ID, q, idle) {
-		if messages := frame[mesh.LengthBytes:]; to.ID == c.config.Self {
-			decode(messages, c.config.Deliver)
-		} else if !l.pass(ctx, frame) {
+		if to.ID == c.config.Self {
+			decode(frame[mesh.LengthBytes:], c.deliver)
+		} else if frame = c.withProgress(frame); !l.pass(ctx, frame) {
+			messages := frame[mesh.LengthBytes:]
 			c.config.Errand(to.ID, messages[:min(len(messages), maxErrandBytes)])
 			time.Sleep(timing.Tick)
 		}
@@ -213,7 +217,7 @@ func (c *Courier) TakeErrand(encoded []byte) {
 	self := &format.Statement{ID: c.config.Self}
 	decode(encoded, func(messages []part.Message) {
 		for _, m := range messages {
-			c.enqueue(self, m)
+			c.enqueue(self, m.Encode)
 		}
 	})
 }
@@ -227,7 +231,7 @@ func (c *Courier) Serve(_ context.Context, _ format.NodeID, conn net.Conn) {
 			return
 		}
 		_, err = conn.Write([]byte{0})
-		if decode(messages, c.config.Deliver); err != nil {
+		if decode(messages, c.deliver); err != nil {
 			return
 		}
 	}

@@ -1,6 +1,7 @@
 package fold
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"slices"
@@ -13,7 +14,7 @@ import (
 // Bare returns a copy of the state without its producers and its groups' records, which is all that readers need.
 func (s *State) Bare() *State {
 	bare := NewState(s.Lane)
-	bare.Tip, bare.CatalogSlots, bare.Version = s.Tip, s.CatalogSlots, s.Version
+	bare.Tip, bare.CatalogSlots, bare.Version, bare.Needs = s.Tip, s.CatalogSlots, s.Version, s.Needs
 	bare.order, bare.history, bare.moves, bare.departed = s.order, *s.history.Snapshot(), s.moves, maps.Clone(s.departed)
 	for name, p := range s.partitions {
 		copied := &Partition{PartitionState: p.PartitionState}
@@ -55,6 +56,23 @@ func LoadBare(ctx context.Context, client store.Client, lane format.LaneID, next
 	}
 	root.Producers = nil
 	return restore(root).Bare(), nil
+}
+
+// ReadBare folds a lane up to its first empty slot. With an error it returns as much as it has read.
+func ReadBare(ctx context.Context, client store.Client, lane format.LaneID) (_ *State, err error) {
+	follower := Follower{chain.NewFollower(client, lane, bareLoader{})}
+	for more := true; more && err == nil; {
+		more, err = follower.Leap(ctx)
+	}
+	return cmp.Or(follower.State(), NewState(lane)), err
+}
+
+type bareLoader struct{}
+
+func (bareLoader) Strip(segment *format.Segment) { Strip(segment) }
+
+func (bareLoader) Load(ctx context.Context, client store.Client, lane format.LaneID, next format.Position) (chain.Fold, error) {
+	return LoadBare(ctx, client, lane, next)
 }
 
 // Lend encodes a bare state for another node's [Borrow], as a checkpoint's root that is never stored.

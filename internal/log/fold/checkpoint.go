@@ -50,7 +50,7 @@ func ContinueCheckpoints(ctx context.Context, client store.Client, bounds format
 func (s *State) checkpoint() *format.Checkpoint {
 	c := &format.Checkpoint{
 		Lane: s.Lane, Next: s.Next, Owner: s.Owner, Nonce: s.Nonce, ClockMillis: s.ClockMillis, CatalogSlots: s.CatalogSlots, Version: s.Version,
-		History: s.history.Save(), SetAside: s.setAside, SweptTo: s.sweptTo, Moves: s.moves, Departures: s.Departures(),
+		History: s.history.Save(), SetAside: s.setAside, SweptTo: s.sweptTo, Moves: s.moves, Departures: s.Departures(), Needs: s.Needs,
 	}
 	for _, p := range s.order {
 		c.Partitions = append(c.Partitions, s.partitions[p].PartitionState)
@@ -61,9 +61,11 @@ func (s *State) checkpoint() *format.Checkpoint {
 	return c
 }
 
-// SameAs compares all but the producers, which a checkpoint copies at later moments.
+// SameAs compares all but the producers, which a checkpoint copies at later moments, and the needs, which an earlier build leaves out.
 func (s *State) SameAs(other *State) bool {
-	return bytes.Equal(s.checkpoint().Encode(), other.checkpoint().Encode())
+	ours, theirs := s.checkpoint(), other.checkpoint()
+	ours.Needs, theirs.Needs = nil, nil
+	return bytes.Equal(ours.Encode(), theirs.Encode())
 }
 
 // LoadCheckpoint returns the state in one checkpoint.
@@ -82,6 +84,7 @@ func LoadCheckpoint(ctx context.Context, client store.Client, lane format.LaneID
 func restore(c *format.Checkpoint) *State {
 	s := NewState(c.Lane)
 	s.Next, s.Owner, s.Nonce, s.ClockMillis, s.CatalogSlots, s.Version = c.Next, c.Owner, c.Nonce, c.ClockMillis, c.CatalogSlots, c.Version
+	s.Needs = c.Needs
 	for _, p := range c.Partitions {
 		s.partitions[p.Partition] = &Partition{PartitionState: p}
 		s.unpackedBytes += format.BytesOf(p.Runs)

@@ -20,6 +20,7 @@ type State struct {
 	CatalogSlots int64
 	// Version is the write version as of those slots. Only what every node of this build reads may be written ahead of it.
 	Version format.Version
+	Needs   format.Needs
 
 	partitions map[format.Partition]*Partition
 	order      []format.Partition // the keys of partitions, sorted
@@ -106,6 +107,7 @@ func (s *State) LeaderEpochOf(p *Partition) int32 { return int32(s.Next.Epoch) +
 func (s *State) Apply(segment *format.Segment) error { return s.Advance(segment, s.apply) }
 
 func (s *State) apply(segment *format.Segment) error {
+	s.Needs = s.Needs.With(segment.Needs...)
 	for _, recalled := range segment.Recalled {
 		if p := s.partitions[recalled.Partition]; p != nil {
 			p.Producers.Restore(recalled.Producer)

@@ -54,6 +54,9 @@ const Never = chain.Never
 type Owner struct {
 	*chain.Owner
 	Log
+	// Others may be set before the first event. Without it no segment has needs.
+	Others *Progress
+
 	limits Limits
 	// cutBytes is the bodies of the segments that are cut, and not yet committed.
 	cutBytes int64
@@ -207,7 +210,9 @@ func (c content) Drafted() (changes bool, bytes int) { return c.o.draft.changesL
 func (c content) Empty() bool                        { return c.o.state.Empty() }
 
 func (c content) Cut(segment *format.Segment) []byte {
+	headBytes := c.o.draft.headBytes
 	body := c.o.draft.cut(segment, c.o.raises.uncommitted)
+	segment.Needs = c.o.needsOf(segment, headBytes)
 	c.o.cutBytes += int64(len(body))
 	if segment.Upkeep.Raise {
 		c.o.raises.uncommitted++

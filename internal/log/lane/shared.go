@@ -26,8 +26,9 @@ type SharedLog struct {
 	// log is nil until it is offered a state, and again after a segment that it could not fold.
 	log     *Log
 	release fold.Release
-	// milestone is the newest that the lane had when it was first confirmed, or nil.
-	milestone atomic.Pointer[format.Position]
+	// witnessed is how far the lane is known to have come, and asked says that its milestones are part of that.
+	witnessed format.Position
+	asked     atomic.Bool
 }
 
 // SharedMemory is where a [SharedLog]'s bodies are.
@@ -38,7 +39,7 @@ type SharedMemory interface {
 }
 
 func NewSharedLog(lane format.LaneID, memory SharedMemory) *SharedLog {
-	return &SharedLog{lane: lane, memory: memory}
+	return &SharedLog{lane: lane, memory: memory, witnessed: chain.Nowhere}
 }
 
 // Inspect shows the state to f, which must be quick and keep nothing of it. It reports false if there is none.
@@ -142,11 +143,18 @@ func (s *SharedLog) Leap(ctx context.Context, client store.Client, cold chain.Co
 	return more, err
 }
 
+// Witness is [chain.Follower.Witness]. It returns the furthest so far.
+func (s *SharedLog) Witness(next format.Position) format.Position {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.witnessed = format.Later(s.witnessed, next)
+	return s.witnessed
+}
+
 // Confirm is [chain.Follower.Confirm]. The first looks for a milestone too, so that a lane which has lost its end is not served as whole.
 func (s *SharedLog) Confirm(ctx context.Context, client store.Client, slots int, folded func()) error {
 	return s.follow(ctx, client, func(f *chain.Follower) error {
-		if known := s.milestone.Load(); known != nil {
-			f.Witness(*known)
+		if f.Witness(s.Witness(chain.Nowhere)); s.asked.Load() {
 			return f.Confirm(ctx, slots, folded)
 		}
 		found := chain.FindMilestone(ctx, client, s.lane)
@@ -157,7 +165,8 @@ func (s *SharedLog) Confirm(ctx context.Context, client store.Client, slots int,
 		if err != nil {
 			return err
 		}
-		if s.milestone.Store(&milestone); !f.Seen().Before(milestone) {
+		s.Witness(milestone)
+		if s.asked.Store(true); !f.Seen().Before(milestone) {
 			return nil
 		}
 		f.Witness(milestone)

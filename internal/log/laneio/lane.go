@@ -41,6 +41,9 @@ type Config struct {
 	RootBytes func() int64
 	// Send takes messages to the shards of transactions. It must not block, and may be nil.
 	Send func([]part.Message)
+	// NotifyShards tells the owners of some shards, a bit for each, of this node's Progress. It must not block. Both may be nil.
+	Progress     *lane.Progress
+	NotifyShards func(uint64)
 }
 
 // An Observer hears what happens on a lane: in order, one call at a time, with no lock held.
@@ -97,6 +100,7 @@ func New(config Config, state *fold.State, observer Observer) *Lane {
 	l.ctx, l.cancel = context.WithCancel(context.Background())
 	l.due, l.packing = newAlarms(), make(chan struct{}, 1)
 	l.owner = lane.NewOwner(state, config.Limits, 0)
+	l.owner.Others = config.Progress
 	l.stepper = lane.NewStepper(l.owner, shell{l}, config.Budget, l.began)
 	l.signs.follow(l.owner)
 	l.tenure.begin()
@@ -287,6 +291,7 @@ func (l *Lane) keepInTail(effects lane.Effects) {
 func (l *Lane) deliver(effects lane.Effects) {
 	readable := false
 	for _, c := range effects.Commits {
+		l.noteProgress(c.Segment)
 		l.observer.Committed(l, c)
 		for _, at := range c.Segment.Upkeep.SetAside {
 			l.config.Logger.Error("a segment cannot be read, and is set aside: run driftlog verify, and restore it if it is lost", "key", format.SlotKey(l.ID, at))

@@ -35,6 +35,8 @@ type Follower struct {
 	Owned    *laneio.Owned
 	// AwaitFirstRace comes before each step that may take a lane over.
 	AwaitFirstRace func(context.Context)
+	// Needed is [Dependents.Needed].
+	Needed func(context.Context, format.LaneID) (format.Position, error)
 	// Own is [Owner.Own].
 	Own    func(context.Context, *fold.State)
 	Now    func() time.Duration
@@ -139,6 +141,11 @@ func (f *Follower) takeOffer(successor *roles.Successor, object []byte) {
 // step is [roles.Successor.Step], with a pause after a failure.
 func (f *Follower) step(ctx context.Context, id format.LaneID, successor *roles.Successor, role routing.Role) (won *fold.State) {
 	if role.Action != routing.Follow {
+		needed, err := f.Needed(ctx, id)
+		if err != nil {
+			return nil
+		}
+		successor.Witness(needed)
 		f.AwaitFirstRace(ctx)
 	}
 	stepCtx, cancel := context.WithTimeout(ctx, store.LongPatience) // so that a role that has changed is noticed

@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"driftlog/internal/format"
 	"driftlog/internal/log/chain"
 	"driftlog/internal/log/fold"
 	"driftlog/internal/log/laneio"
@@ -39,6 +40,23 @@ func (t *ownership) leaveMilestones(ctx context.Context, l *laneio.Lane) {
 	}
 	for t.moved.Ring(); ctx.Err() == nil && t.moved.Await(ctx); sleep.For(ctx, milestoneInterval) {
 		_ = watch.Round(leave) // which reports a failure
+	}
+}
+
+// declareNeeds lists the lane among the [Dependents], once a segment has needs. Every owner does, since an earlier one may have died too soon.
+func (t *ownership) declareNeeds(ctx context.Context, l *laneio.Lane) {
+	if l.Inspect(func(state *fold.State) { t.noteNeeds(state.Needs) }); !t.needs.Await(ctx) {
+		return
+	}
+	tip := tipOf(l)
+	put := tip.Milestone(store.Live)
+	for put.Key = format.DependentKey(l.ID); store.Do(ctx, t.owner.Store, put).Err != nil && sleep.For(ctx, store.RetrySoon); {
+	}
+}
+
+func (t *ownership) noteNeeds(needs format.Needs) {
+	if len(needs) > 0 {
+		t.needs.Ring()
 	}
 }
 

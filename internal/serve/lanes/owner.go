@@ -55,8 +55,8 @@ type ownership struct {
 	owner     *Owner
 	decisions *roles.Ownership
 	over      chan struct{}
-	// moved rings for each commit.
-	moved mesh.Bell
+	// moved rings for each commit, and needs for each that has any.
+	moved, needs mesh.Bell
 	// handedOver is set before over is closed.
 	handedOver bool
 }
@@ -65,7 +65,7 @@ type ownership struct {
 func (o *Owner) Own(ctx context.Context, state *fold.State) {
 	o.Metadata.CatchUpWith(ctx, state)
 	o.Metadata.NoteVersion(state.Version)
-	t := &ownership{owner: o, over: make(chan struct{}), moved: mesh.NewBell()}
+	t := &ownership{owner: o, over: make(chan struct{}), moved: mesh.NewBell(), needs: mesh.NewBell()}
 	holdings := state.Holdings()
 	l := laneio.New(o.Lanes, state, t)
 	t.decisions = o.Ownerships.Begin(l.ID, l, holdings)
@@ -80,6 +80,7 @@ func (o *Owner) Own(ctx context.Context, state *fold.State) {
 	var tasks sync.WaitGroup
 	tasks.Go(func() { o.Cluster.Watch(ctx, t.decisions.Obey) })
 	tasks.Go(func() { t.leaveMilestones(ctx, l) })
+	tasks.Go(func() { t.declareNeeds(ctx, l) })
 	tasks.Go(func() { o.move(ctx, l, "release", t.send) })
 	tasks.Go(func() { o.move(ctx, l, "adopt", t.decisions.Receive) })
 	tasks.Go(func() {
@@ -144,6 +145,7 @@ func (t *ownership) Committed(l *laneio.Lane, c lane.Commit) {
 	t.decisions.Committed(c)
 	t.owner.Feeds.Committed(l, c)
 	t.moved.Ring()
+	t.noteNeeds(c.Segment.Needs)
 }
 
 func (t *ownership) Ended(l *laneio.Lane, end chain.End) {

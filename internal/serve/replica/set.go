@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"context"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -54,6 +55,8 @@ type Set struct {
 	memory     Memory
 	zones      atomic.Pointer[Zones]
 	insistence insistence
+	// needed is [Config.Needed], or nil.
+	needed func(context.Context, format.LaneID) (format.Position, error)
 	// background counts the looks under way that no reader waits for.
 	background    atomic.Int32
 	maxBackground int32

@@ -30,6 +30,8 @@ type Config struct {
 	Pauses  *pause.Watch
 	// Owned returns nil unless this node owns the lane.
 	Owned func(format.LaneID) *laneio.Lane
+	// Needed is how far other lanes show that a lane has come. It fails only if the context ends.
+	Needed func(context.Context, format.LaneID) (format.Position, error)
 	// MaxLeaps may run at once. Half of them stay free for readers.
 	MaxLeaps int
 	Feeds    *feed.Metrics
@@ -53,6 +55,7 @@ type Replicas struct {
 func New(config Config) *Replicas {
 	rs := &Replicas{config: config, wake: make(chan struct{}, 1), leaps: make(chan struct{}, config.MaxLeaps)}
 	rs.Set = NewSet(shell{rs}, config.Lanes.Tail, max(1, config.MaxLeaps/2))
+	rs.Set.needed = config.Needed
 	rs.ctx, rs.stop = context.WithCancel(context.Background())
 	with := promauto.With(config.Registry)
 	rs.looks = with.NewCounter(prometheus.CounterOpts{

@@ -109,6 +109,11 @@ func (r *Replica) Look(ctx context.Context, client store.Client, look Look) erro
 		more, err = r.log.Leap(ctx, client, r.cold)
 		shell.Changed()
 	}
+	if err == nil && r.set.needed != nil {
+		var needed format.Position
+		needed, err = r.set.needed(ctx, r.Lane)
+		r.log.Witness(needed)
+	}
 	began, ticket := shell.Now(), int64(0)
 	if r.change(func() { ticket = r.ticket }); err == nil && !more {
 		err = r.log.Confirm(ctx, client, look.Slots, shell.Changed)

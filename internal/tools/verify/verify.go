@@ -94,6 +94,7 @@ func Run(ctx context.Context, client store.Client, notify func(Progress)) (*Repo
 		}
 	}
 	a.checkHoldings()
+	a.checkNeeds()
 	if a.err == nil && client.Time().IsZero() {
 		a.doubt("the store's Date is missing, has jumped or is far from this machine's clock; a node that finds the same lets nothing expire")
 	}

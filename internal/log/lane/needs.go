@@ -1,0 +1,61 @@
+package lane
+
+import (
+	"slices"
+	"sync"
+
+	"driftlog/internal/format"
+)
+
+// Progress is how far a node knows lanes to have committed: its own, and those whose owners have spoken to it about transactions.
+// It is safe for concurrent use.
+type Progress struct {
+	mu       sync.Mutex
+	own, all format.Needs
+}
+
+// Committed must come before anyone is told of that commit.
+func (p *Progress) Committed(next format.LaneSlot) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.own, p.all = p.own.With(next), p.all.With(next)
+}
+
+// Hear takes some of another node's Own.
+func (p *Progress) Hear(next format.LaneSlot) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.all.Of(next.Lane).Before(next.At) {
+		p.all = p.all.With(next)
+	}
+}
+
+// Own is what this node has committed.
+func (p *Progress) Own() format.Needs {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.own
+}
+
+func (p *Progress) known() format.Needs {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.all
+}
+
+// needsOf is what a segment adds to the lane's [format.Needs]. One whose head is full leaves that to the next.
+func (o *Owner) needsOf(segment *format.Segment, headBytes int) (needs format.Needs) {
+	marks := func(run format.Run) bool { return len(run.Markers) > 0 }
+	if o.Others == nil || !slices.ContainsFunc(segment.Runs, marks) && !slices.ContainsFunc(segment.ShardRecords, format.ShardRecord.OfTransaction) {
+		return nil
+	}
+	for _, need := range o.Others.known() {
+		if need.Lane != segment.Lane && o.state.Needs.Of(need.Lane).Before(need.At) {
+			needs = append(needs, need)
+		}
+	}
+	if headBytes+len(needs)*format.NeedHeadBytes > o.limits.Bounds.HeadRoom() {
+		return nil
+	}
+	return needs
+}
