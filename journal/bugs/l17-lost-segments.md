@@ -71,3 +71,8 @@ Each of these gives up one of its premises, or only changes how much must be los
 What would mend it is a second place that does not fail with the first, such as another store. But then the same holds of the two together.
 
 The review read the proof afresh, and it holds. Dense offsets are a promise, so neither premise can go. **No fix is left to try.**
+
+## How much must be lost
+
+That proof leaves open how old the lost segment may be. A quiet lane's last one had no witness for as long as the lane stayed quiet, so a loss days after a crash went unnoticed.
+[Milestones](../milestones.md) now cover all but an owner's last second.

@@ -18,4 +18,10 @@ On real processes: `TestANodeStartsWithAllOfACatalogThatHasLostItsLastSlot`, `Te
 In a node's first 10 s, a change waits until the node has heard of every lane.
 
 **What a test of the fix found.** A copy that held another slot, as after a slip in putting one back, was preferred to its sound original, and `verify` blamed the original. Both now check the slot's number:
-`TestAnObjectThatHoldsAnotherSlotIsReadAround`, `TestVerifyBlamesACopyThatHoldsAnotherSlot`. What is still open is listed as `lost-last-slot`.
+`TestAnObjectThatHoldsAnotherSlotIsReadAround`, `TestVerifyBlamesACopyThatHoldsAnotherSlot`.
+
+## A command took the loss for the end
+
+With the last slot and its copy both lost, a command with `--store` wrote that slot anew, though a lane had heard of it. This was `lost-last-slot`.
+Commands now read every lane, and refuse as a node does: `TestNoCommandTakesALostSlotOfWhichOnlyALaneKnows`. That costs each three or four round trips for every eight lanes.
+If no lane has heard of the slot either, the bucket is byte for byte what it was before the change, and nothing can show the loss.

@@ -16,4 +16,9 @@ The first version took a failed get of the mark for its absence, and an independ
 
 **Cost.** A second get every 2 s while the record is missing.
 
-**What is left.** Until they restart, nodes that began with different secrets give an unknown user different salts. A node still stops if its cluster is older than marks. It cannot then rule out an emptied bucket, in which it would lose what it acknowledges.
+**What is left.** Until they restart, nodes that began with different secrets give an unknown user different salts.
+
+## A cluster without a mark
+
+Its nodes still stopped, since they could not rule out an emptied bucket. This was `unmarked-record-lost`. The nonce of the catalog's first slot now serves them as a mark, at the cost of one get in a node's life.
+`TestAClusterWithoutAMarkServesAgainOnceItsRecordIsBack` also has them stop once that slot is gone too. A node that starts meanwhile gives such a cluster a new id, which still stops the others.

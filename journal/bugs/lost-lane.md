@@ -18,10 +18,12 @@ The same test found that `verify` called the empty markers of folders, which som
 
 **Cost.** One put for each change of owner, and one get beside the listing before a lane's first. Nothing waits longer.
 
-## What is left
+## A lane that was half put back
 
-**The second fix is too narrow as well, and the rest is open as `lane-half-back`.** The witness is written once in an epoch, after the first commit, so it proves only the first slots.
+**The second fix was too narrow as well.** The witness was written once in an epoch, after the first commit, so it proved only the first slots.
 A third independent test put back just what `verify` named, and had offset 0 acknowledged again in six runs of six. So did a slow restore beside a running node, in two of two.
 
-Left to try: write the last position at an orderly stop and with each checkpoint, consult it at every takeover that has not followed the lane, and keep refusing until a restart once a lane was seen lost.
-`TestVerifyPassesALostLaneOnlyOnceAllItsEventsAreBack` is expected to fail.
+**Fix.** [Milestones](../milestones.md) replace `opened/LANE`, which no release wrote. That page has the options and the cost.
+
+**Tests.** `TestVerifyPassesALostLaneOnlyOnceAllItsEventsAreBack` and `TestALaneThatIsRestoredSlowlyBesideANodeIsTakenOnlyOnceItIsWhole`, on real processes.
+`TestNoLossOfOneObjectOrOfAChainsEndIsTakenForTheEnd` loses each object of three epochs in turn, alone and with all after it, and puts back only what a takeover names.

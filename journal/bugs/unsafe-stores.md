@@ -76,3 +76,11 @@ Seconds until ready, as the median of five, in turn with the build before, on a 
 
 A start makes 28 to 150 more puts, and a race between two nodes 24 to 190. Each node makes one more get a second, about $1 a month, for the record and for invitations.
 A node that is killed during a race can leave a few objects of 8 KiB under `probe/`.
+
+## A fault that seldom shows
+
+`doctor` passed a store that lets one put in a thousand through. It now goes on until 3,000 held puts have been refused, or for 5 s: `TestAStoreThatLetsOnePutInAThousandThroughFails`. That costs a run under two cents.
+
+No such test can close `seldom-unsafe-store`. A start makes some number of races, and a store whose first slip comes after them has answered just as a sound one does. To refuse it is to refuse both.
+A long race once for each endpoint, recorded in the bucket, was considered and not built: gateways behind one name, or each on its node's own `localhost`, have the same endpoint, so one pass would excuse them all.
+Nor does `doctor` race the running nodes. A faulty gateway of its own would then stop a sound cluster.

@@ -56,6 +56,7 @@ func (c *shortCatalog) lose(keys ...string) (stored string, putBack func()) {
 	return stored, func() {
 		whole := filepath.Join(c.t.TempDir(), "slot")
 		must(c.t, os.WriteFile(whole, object, 0o644))
+		must(c.t, os.MkdirAll(filepath.Dir(filepath.Join(c.bucket, stored)), 0o700))
 		must(c.t, os.Rename(whole, filepath.Join(c.bucket, stored)))
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -73,4 +74,49 @@ func TestVerifyPassesALostLaneOnlyOnceAllItsEventsAreBack(t *testing.T) {
 	if report.Events < whole.Events {
 		t.Errorf("verify passes with %d events of %d", report.Events, whole.Events)
 	}
+}
+
+// chainKeys are the open record and the committed segments of a cluster that has had one owner, in order.
+func (c *shortCatalog) chainKeys() []string {
+	milestones, err := filepath.Glob(filepath.Join(c.bucket, format.LaneMilestonesPrefix(0), "*", "*"))
+	if err != nil || len(milestones) == 0 {
+		c.t.Fatalf("there is no milestone: %v", err)
+	}
+	newest, _ := format.CutMark(strings.TrimPrefix(milestones[0], c.bucket+"/"))
+	end, err := format.ParseMilestoneKey(0, newest)
+	must(c.t, err)
+	keys := []string{format.OpenKey(0, end.Epoch)}
+	for slot := range end.Slot {
+		keys = append(keys, format.SlotKey(0, format.Position{Epoch: end.Epoch, Slot: slot}))
+	}
+	return keys
+}
+
+func TestALaneThatIsRestoredSlowlyBesideANodeIsTakenOnlyOnceItIsWhole(t *testing.T) {
+	c := layShortCatalog(t)
+	must(t, os.RemoveAll(filepath.Join(c.bucket, "checkpoints"))) // so that every segment is needed
+	var stored []string
+	var putBacks []func()
+	for _, key := range c.chainKeys() {
+		key, putBack := c.lose(key)
+		putBack()
+		stored, putBacks = append(stored, key), append(putBacks, putBack)
+	}
+	for _, folder := range []string{"segments", "epochs"} {
+		must(t, os.RemoveAll(filepath.Join(c.bucket, folder)))
+	}
+	node, err := c.NewNode()
+	must(t, err)
+	must(t, node.Start())
+	for i, key := range stored {
+		if i > 1 { // until then it may miss the checkpoints instead
+			comesToSay(c.ctx, t, func() string { return wholeLog(node) }, key)
+		}
+		if _, err := os.Stat(filepath.Join(c.bucket, key)); err == nil {
+			t.Fatalf("%s was written anew", key)
+		}
+		putBacks[i]()
+	}
+	must(t, node.WaitReady(c.ctx))
+	c.wantWhole()
 }

@@ -20,7 +20,15 @@ var ErrReplaced = errors.New("the bucket no longer holds this cluster")
 func (w *Watch) WatchBucket(ctx context.Context) {
 	secret := w.record.PeerSecret
 	for more := true; more; more = sleep.For(ctx, timing.Poll) {
-		if record := w.checkBucket(ctx); record.ID == w.record.ID && record.PeerSecret != secret {
+		first := w.firstSlot.Load()
+		if first == nil && w.record.Mark() == "" {
+			first, _ = w.readFirstSlot(ctx) // before the record, which shows that it is this cluster's
+		}
+		record := w.checkBucket(ctx)
+		if record.ID != w.record.ID {
+			continue
+		}
+		if w.firstSlot.Store(first); record.PeerSecret != secret {
 			secret = record.PeerSecret
 			w.Logger.Warn("the cluster's record has been replaced, so this node takes its key for peers", "err", w.UseSecret(secret))
 		}
@@ -32,7 +40,7 @@ func (w *Watch) WatchBucket(ctx context.Context) {
 func (w *Watch) holdsCluster(ctx context.Context) (record format.Cluster, holds, known bool) {
 	result := store.Do(ctx, w.Store, store.Request{Op: store.Get, Class: store.Live, Key: format.ClusterKey})
 	if result.Absent() {
-		if holds, known = w.Store.ShowsMark(ctx); holds {
+		if holds, known = w.showsOrigin(ctx); holds {
 			w.complaints.Do(func() {
 				w.Logger.Error("the cluster's record is missing from the bucket: put a copy back", "key", format.ClusterKey)
 			})
@@ -44,6 +52,24 @@ func (w *Watch) holdsCluster(ctx context.Context) (record format.Cluster, holds,
 		return format.Cluster{}, false, false
 	}
 	return record, record.ID == w.record.ID, true
+}
+
+// showsOrigin reports whether the bucket has the cluster's mark, or else the slot with which its catalog began.
+func (w *Watch) showsOrigin(ctx context.Context) (shows, known bool) {
+	ours := w.firstSlot.Load()
+	if ours == nil {
+		return w.Store.ShowsMark(ctx)
+	}
+	found, known := w.readFirstSlot(ctx)
+	return found != nil && *found == *ours, known
+}
+
+func (w *Watch) readFirstSlot(ctx context.Context) (_ *format.Nonce, known bool) {
+	got := store.Do(ctx, w.Store, store.Request{Op: store.Get, Class: store.Live, Key: format.CatalogKey(0), Impatient: true})
+	if slot, err := store.Decode(got, format.CatalogSlotDecoder(0)); err == nil {
+		return &slot.Nonce, true
+	}
+	return nil, got.Err == nil
 }
 
 func (w *Watch) checkBucket(ctx context.Context) format.Cluster {

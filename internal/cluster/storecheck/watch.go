@@ -40,6 +40,8 @@ type Watch struct {
 	replaced   chan struct{}
 	closing    sync.Once
 	complaints rate.Sometimes
+	// firstSlot is the catalog's, once it has been read. Its nonce serves a cluster that has no mark.
+	firstSlot atomic.Pointer[format.Nonce]
 	// checkedAt is when the last check began that writes were held for. It is nil until the node knows its cluster.
 	checkedAt atomic.Pointer[time.Time]
 	checking  singleflight.Group

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"driftlog/internal/format"
+	"driftlog/internal/log/lane"
 	"driftlog/internal/log/part"
 	"driftlog/internal/timing"
 )
@@ -23,6 +24,8 @@ type pair struct {
 	frozen bool
 	// linked says that errands reach node 2.
 	linked bool
+	// sender and receiver are what the two know of lanes.
+	sender, receiver lane.Progress
 }
 
 func inPair(t *testing.T, test func(*pair)) {
@@ -35,9 +38,9 @@ func inPair(t *testing.T, test func(*pair)) {
 				p.got[node] = append(p.got[node], messages...)
 			}
 		}
-		peer := New(Config{Self: 2, Deliver: deliverAt(2)})
+		peer := New(Config{Self: 2, Deliver: deliverAt(2), Progress: &p.receiver})
 		p.Courier = New(Config{
-			Self: 1, Deliver: deliverAt(1),
+			Self: 1, Deliver: deliverAt(1), Progress: &p.sender,
 			Owner: func(m part.Message) *format.Statement {
 				if m.Nonce == 0 {
 					return nil

@@ -130,3 +130,16 @@ func TestAZombieNeitherHidesNorCollectsTheNewestMilestones(t *testing.T) {
 		t.Errorf("%q are left, want %q", left, want[:3])
 	}
 }
+
+func TestWhatIsAcknowledgedInAnEmptiedBucketIsThereOnceTheRestIsBack(t *testing.T) {
+	s := newStage(t)
+	owner := s.found()
+	owner.commit(0)
+	backup := s.objects()
+	s.must(s.bucket.Delete(t.Context(), slices.Collect(maps.Keys(backup))))
+	owner.commit(1)
+	for key, object := range backup {
+		s.must(s.bucket.Put(t.Context(), key, [][]byte{object}))
+	}
+	s.wantEnd(s.successor(), 2)
+}

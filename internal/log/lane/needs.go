@@ -37,7 +37,8 @@ func (p *Progress) Own() format.Needs {
 	return p.own
 }
 
-func (p *Progress) known() format.Needs {
+// Known includes Own.
+func (p *Progress) Known() format.Needs {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	return p.all
@@ -49,7 +50,7 @@ func (o *Owner) needsOf(segment *format.Segment, headBytes int) (needs format.Ne
 	if o.Others == nil || !slices.ContainsFunc(segment.Runs, marks) && !slices.ContainsFunc(segment.ShardRecords, format.ShardRecord.OfTransaction) {
 		return nil
 	}
-	for _, need := range o.Others.known() {
+	for _, need := range o.Others.Known() {
 		if need.Lane != segment.Lane && o.state.Needs.Of(need.Lane).Before(need.At) {
 			needs = append(needs, need)
 		}

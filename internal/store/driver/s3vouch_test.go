@@ -94,3 +94,27 @@ func TestAPutThatIsAnsweredLikeAnEmptyFileCountsOnlyIfItWasStored(t *testing.T) 
 		t.Errorf("a put that was stored gives %v", err)
 	}
 }
+
+func TestAPutThatIsNotAnsweredAsEarlierOnesWereCountsOnlyIfItWasStored(t *testing.T) {
+	for _, habit := range []string{"X-Amz-Request-Id", "X-Amz-Checksum-Crc32c"} {
+		b := open(t, localURL, serveBehind(t, func(w http.ResponseWriter, r *http.Request, local http.Handler) {
+			if r.Method != http.MethodPut {
+				local.ServeHTTP(w, r)
+				return
+			}
+			if !strings.HasSuffix(r.URL.Path, "/dropped") {
+				local.ServeHTTP(httptest.NewRecorder(), r)
+			}
+			if strings.HasSuffix(r.URL.Path, "/usual") {
+				w.Header().Set(habit, r.Header.Get("X-Amz-Checksum-Crc32c"))
+			}
+			_, _ = io.Copy(io.Discard, r.Body)
+			w.Header().Set("ETag", `"0"`)
+		}))
+		for _, key := range []string{"usual", "dropped", "stored"} {
+			if err := b.PutIfAbsent(t.Context(), key, body("x")); store.Decisive(err) == (key == "dropped") {
+				t.Errorf("with the habit %s, the put that was %s gives %v", habit, key, err)
+			}
+		}
+	}
+}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"driftlog/internal/sleep"
@@ -43,6 +44,26 @@ func Alone(ctx context.Context, bucket store.Bucket) (keys []string, err error) 
 			return keys, nil
 		}
 	}
+}
+
+// AtLength goes on where [Alone] ends, for a store whose fault seldom shows. It races until so many puts have been refused, the time is up,
+// or the store leaves a put undecided, as when it throttles. The error is nil or an [*Unsafe], and the caller is to delete the keys.
+func AtLength(ctx context.Context, bucket store.Bucket, enough int, within time.Duration) (keys []string, refusals int, err error) {
+	for began, decided := time.Now(), true; err == nil && decided && refusals < enough && time.Since(began) < within; {
+		var rounds [4]round
+		var running sync.WaitGroup
+		for i := range rounds {
+			running.Go(func() { rounds[i] = runRound(ctx, bucket, false) })
+		}
+		running.Wait()
+		for _, r := range rounds {
+			keys, refusals, decided = append(keys, r.keys...), refusals+r.refusals, decided && r.refusals == tiedKeys*(tiedPuts-1)
+			if r.twoWinners {
+				err = TwoWinners()
+			}
+		}
+	}
+	return keys, refusals, err
 }
 
 // TwoWinners is the verdict on a store that has failed a race through one address.

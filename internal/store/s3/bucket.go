@@ -43,6 +43,8 @@ type Bucket struct {
 	expiry    *expiryWatch
 	// These are what the proof has found out.
 	refusedChecksum, tookChecksum, checksBodies atomic.Bool
+	// These are what some answer to a put has done.
+	namedRequest, echoedChecksum atomic.Bool
 }
 
 // Options say how to reach a bucket. Each may be left out.
@@ -121,7 +123,7 @@ func (b *Bucket) put(ctx context.Context, key string, body [][]byte, ifNoneMatch
 		return err
 	}
 	b.expiry.note(key, out.Expiration)
-	if resp, has := awsmiddleware.GetRawResponse(out.ResultMetadata).(*smithyhttp.Response); has && looksLikeAFile(resp.Header) {
+	if resp, has := awsmiddleware.GetRawResponse(out.ResultMetadata).(*smithyhttp.Response); has && (b.breaksHabit(resp.Header, checksum) || looksLikeAFile(resp.Header)) {
 		return b.readBack(ctx, key, body)
 	}
 	return nil

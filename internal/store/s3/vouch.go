@@ -9,6 +9,7 @@ import (
 	"io"
 	"net/http"
 	"strings"
+	"sync/atomic"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
 
@@ -74,6 +75,18 @@ func looksLikeAFile(answer http.Header) bool {
 	return answer.Get("Last-Modified") != "" && answer.Get("X-Amz-Request-Id") == ""
 }
 
+// breaksHabit reports whether the answer to a put lacks something of S3's own that an earlier one had. A proxy's answer would.
+func (b *Bucket) breaksHabit(answer http.Header, checksum *string) bool {
+	breaks := func(habit *atomic.Bool, kept bool) bool {
+		if kept && !habit.Load() {
+			habit.Store(true)
+		}
+		return !kept && habit.Load()
+	}
+	unnamed := breaks(&b.namedRequest, answer.Get("X-Amz-Request-Id") != "")
+	return checksum != nil && breaks(&b.echoedChecksum, answer.Get("X-Amz-Checksum-Crc32c") == *checksum) || unnamed
+}
+
 // readBack returns nil if the store has the body. A probe need only be as long, or a race would not show that a second put has won its key.
 func (b *Bucket) readBack(ctx context.Context, key string, body [][]byte) error {
 	sent := bytes.Join(body, nil)
@@ -81,7 +94,7 @@ func (b *Bucket) readBack(ctx context.Context, key string, body [][]byte) error 
 	if err == nil && len(stored) == len(sent) && (strings.HasPrefix(key, format.ProbePrefix) || bytes.Equal(stored, sent)) {
 		return nil
 	}
-	return fmt.Errorf("%w: a put was answered with an empty file, and cannot be read back", errNotTheStore)
+	return fmt.Errorf("%w: a put got an unusual answer, such as an empty file, and cannot be read back", errNotTheStore)
 }
 
 // vouchGet keeps a page from being taken for a damaged object, or for another node's. An object that was

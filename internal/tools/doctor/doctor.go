@@ -28,6 +28,8 @@ import (
 
 const (
 	races, racers = 50, 8
+	// heldPuts show a store that lets one in a thousand through, 19 times in 20.
+	heldPuts = 3000
 	// Latency is measured on objects about the size of a busy lane's segments.
 	samples, sampleBytes = 100, 256 << 10
 	// atOnce is how many keys are worked on side by side.
@@ -162,8 +164,12 @@ func (e *exam) race(ctx context.Context) (Verdict, string) {
 	} else if decided.Load() < run.Load()/2 {
 		return Failed, fmt.Sprintf("only %d of %d races had a winner", decided.Load(), run.Load())
 	}
-	return OK, fmt.Sprintf("atomic through this address: one winner in each of %d races of %d writers, and among puts whose last byte was held back. "+
-		"One address cannot prove that other gateways to the store share its locks, so nodes also race each other when they join", decided.Load(), racers)
+	keys, refusals, err := race.AtLength(ctx, e.bucket, heldPuts, checkTimeout/6)
+	if e.keys = append(e.keys, keys...); err != nil {
+		return Failed, err.Error()
+	}
+	return OK, fmt.Sprintf("atomic through this address: one winner in each of %d races of %d writers, and among over %d puts whose last byte was held back. "+
+		"One address cannot prove that other gateways to the store share its locks, so nodes also race each other when they join", decided.Load(), racers, refusals)
 }
 
 // wantObject takes an empty want to mean that there is none.

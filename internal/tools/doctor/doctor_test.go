@@ -2,12 +2,15 @@ package doctor
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
 
 	"driftlog/internal/format"
 	"driftlog/internal/store"
@@ -43,6 +46,26 @@ func (b seldomUnsafe) PutIfAbsent(ctx context.Context, key string, body [][]byte
 		return b.Put(ctx, key, body)
 	}
 	return b.Bucket.PutIfAbsent(ctx, key, body)
+}
+
+// slipsSeldom lets one in a thousand puts to a taken key win.
+type slipsSeldom struct {
+	store.Bucket
+	refusals atomic.Int64
+}
+
+func (b *slipsSeldom) PutIfAbsent(ctx context.Context, key string, body [][]byte) error {
+	err := b.Bucket.PutIfAbsent(ctx, key, body)
+	if errors.Is(err, store.ErrExists) && b.refusals.Add(1)%1000 == 0 {
+		return b.Put(ctx, key, body)
+	}
+	return err
+}
+
+func TestAStoreThatLetsOnePutInAThousandThroughFails(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		wantFinding(t, Run(t.Context(), &slipsSeldom{Bucket: driver.NewMemory()}, false), "put-if-absent", Failed, "win one key")
+	})
 }
 
 // lateOverwrites goes on showing an object's first content.
