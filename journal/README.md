@@ -42,6 +42,7 @@ One file for each decision: the problem, the options with their figures, what fa
 | [tail-discovery](tail-discovery.md) | A lane's end is found by listing one checkpoint key, and reading the slots after it side by side. |
 | [membership](membership.md) | An owner is gone when no path of links leads to it and its chain has stopped. |
 | [dividing-the-cluster](dividing-the-cluster.md) | Links, presence, sockets, heartbeats, the view and roles each have a package. The simulator's traces did not change. |
+| [milestones](milestones.md) | An owner records how far its lane has come, apart from the lane, so a lost end is not taken for the end. |
 | [one-bucket](one-bucket.md) | Peers show that they use one bucket before they link, so a node on a copy stays apart. |
 | [waking](waking.md) | A node that wakes from a pause acts on no request that may be from before, and reads the ACLs before it judges anyone. |
 | [health](health.md) | A node that is up and useless judges itself against its neighbours, and gives up its lanes. Only a standby at a lane's end is warm. |

@@ -210,6 +210,9 @@ T transactions, H a hang, S security, M memory, P a promise of time, and C a tes
 | [refused-commit-lands](refused-commit-lands.md) | A commit that had made way landed after the next one |
 | [java-splits-slowly](java-splits-slowly.md) | A Java producer that splits its batches times out |
 | [denied-lag](denied-lag.md) | `/metrics` showed the lag of a topic that its reader was denied |
-| [live-copy](live-copy.md) | `verify` passes a copy of a running cluster whose transactions are torn |
+| [live-copy](live-copy.md) | `verify` passed a copy of a running cluster whose transactions were torn |
+| [sealed-loss](sealed-loss.md) | A seal was written under the key of a lost segment |
+| [habits-of-puts](habits-of-puts.md) | A proxy's bare 200 with an ETag counted as a stored put |
+| [recorded-about-buckets](recorded-about-buckets.md) | Four recorded leads about buckets that need no change |
 | [newest-committed](newest-committed.md) | The greatest timestamp is not found behind an open transaction |
 | [reversed-by-a-late-add](reversed-by-a-late-add.md) | A late Add at a new coordinator lets an abort reverse a commit |

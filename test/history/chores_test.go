@@ -31,11 +31,11 @@ func TestAQuietLaneIsPackedAndItsSegmentsCollected(t *testing.T) {
 		listings := func() int {
 			return successor.link.count(store.List, "packs/") + successor.link.count(store.List, "segments/")
 		}
-		if n := listings(); n != 1 || successor.link.count(store.List, "packs/") > 0 {
-			r.Fatalf("%d listings to take over, which needs one past its seal, and none of packs", n)
+		if n := listings(); n != 2 || successor.link.count(store.List, "packs/") > 0 {
+			r.Fatalf("%d listings to take over, which needs one before its seal and one after, and none of packs", n)
 		}
 		successor.wantAll(partitions...)
-		if n := listings() - 1; n > 0 {
+		if n := listings() - 2; n > 0 {
 			r.Fatalf("%d listings to serve a reader", n)
 		}
 	})

@@ -41,7 +41,7 @@ var mutants = []mutant{
 		with: "return Result{Won: true}, true",
 	},
 	{
-		name: "rule 3: trust a seal without rechecking the checkpoint", file: "log/chain/takeover.go",
+		name: "rule 3: trust a seal without rechecking the checkpoint", file: "log/chain/losses.go",
 		text: "if err == nil && f.next().Before(newest) {",
 		with: "if err == nil && f.next().Before(newest) && false {",
 	},
