@@ -80,6 +80,52 @@ func (f *Follower) overtakenBy(key string, record store.Result) error {
 	return errors.Join(ErrOvertaken, f.fold(&winner))
 }
 
+// ErrStartLost is for a lane's checkpoints. An owner that began afresh would give every offset out again, and delete the packs.
+var ErrStartLost = format.Damaged("missing, as is the lane's first segment, though the lane has packs")
+
+func firstPackRequest(lane format.LaneID) store.Request {
+	return store.Request{Op: store.List, Class: store.Flush, Key: format.PacksPrefix(lane), Limit: 1}
+}
+
+// checkBlank makes sure that a lane which has folded to nothing never held anything. A pack has only committed
+// events, so it is a later owner's or else proof of a loss. That owner's open record would be older than the pack.
+func (f *Follower) checkBlank(ctx context.Context, packs store.Result) error {
+	pack, err := store.FirstWanted(ctx, f.client, firstPackRequest(f.lane), packs, func(key string) bool {
+		_, ours := format.ParsePackKey(key)
+		return ours
+	})
+	if pack == nil {
+		return err
+	}
+	open := store.Do(ctx, f.client, store.Request{Op: store.Get, Class: store.Flush, Key: format.OpenKey(f.lane, f.next().Epoch+1)})
+	if !open.Absent() {
+		return open.Err
+	}
+	f.state = nil // so that a checkpoint is seen if it is put back
+	clear(f.ahead)
+	return format.InObject(format.CheckpointsPrefix(f.lane), ErrStartLost)
+}
+
+// survey learns how far the milestones and the later segments say that the chain is committed.
+// It reads the last of those segments, and if near is set the next few too.
+func (f *Follower) survey(ctx context.Context, near bool) error {
+	milestone := FindMilestone(ctx, f.client, f.lane)
+	past := slotsFromRequest(f.lane, f.next())
+	past.Limit, past.Impatient = maxLead+witnessSlots, true // more than one takeover's seals
+	later, unread := f.client.Start(ctx, past), f.next()
+	if near {
+		if err := f.visit(ctx, witnessSlots, f.probeRequest, false); err != nil {
+			return err
+		}
+		unread.Slot += witnessSlots
+	}
+	err := f.heed(milestone)
+	if err == nil {
+		err = f.readLast(ctx, later.Wait(), unread)
+	}
+	return err
+}
+
 // seal fills empty slots until an unbroken run of segments ends in a seal, and folds that run.
 func (f *Follower) seal(ctx context.Context) error {
 	for lead := firstSeals; ; lead = min(2*lead, maxLead) {
