@@ -1,11 +1,12 @@
-# The greatest timestamp is not found behind an open transaction (open)
+# The greatest timestamp was not found behind an open transaction
 
 **Found by** an independent check of clients' records under load.
 
-**How it shows.** A partition has a committed event, and a newer one in an open transaction. ListOffsets for MAX_TIMESTAMP under `read_committed` answers -1.
+**How it showed.** A partition had a committed event, and a newer one in an open transaction. ListOffsets for MAX_TIMESTAMP under `read_committed` answered -1.
 
-**Cause.** `trySeeks` finds the greatest timestamp up to the log's end, and then drops an answer that is not stable.
+**The cause.** `trySeeks` found the greatest timestamp up to the log's end, and then dropped an answer that was not stable.
 
-**Not tried yet.** End the search at the stable offset. The index's walk takes only a start, so it would have to open the pages and the chunk that an end cuts in two as well.
+**The fix.** The search ends at the stable offset. It opens the run, or the pages and the chunk, that this offset cuts in two, as it did for the partition's start.
+That may cost one more get for each level of the index. As on Kafka, an aborted event can still be the answer.
 
-**Test.** `TestTheNewestCommittedTimestampIsFoundBehindAnOpenPart`, which is expected to fail.
+**The tests.** `TestTheNewestCommittedTimestampIsFoundBehindAnOpenPart`, and for packs `TestSearchesAgreeWithReadingEveryEvent`, which now has 2,000 searches with an end.

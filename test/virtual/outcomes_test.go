@@ -206,20 +206,3 @@ func TestTheBatchAfterAnAbortIsTakenAtItsFirstTry(t *testing.T) {
 		p.write(0, 1, nil)
 	})
 }
-
-// aiokafka commits whatever has become of its batches.
-func TestATransactionThatHasLostABatchDoesNotCommit(t *testing.T) {
-	virtual.Run(t, func(t *testing.T, c *virtual.Cluster) {
-		p := startPayer(t, c)
-		p.add(0, 1)
-		p.write(0, 0, nil)
-		p.eventBytes = 2 << 20
-		p.write(1, 0, kerr.MessageTooLarge)
-		r, err := (&kmsg.EndTxnRequest{TransactionalID: "payer", ProducerID: p.id, ProducerEpoch: p.epoch, Commit: true}).RequestWith(t.Context(), p)
-		if err != nil {
-			t.Fatal(err)
-		} else if r.ErrorCode == 0 {
-			known.Shows(t, "aiokafka-commits-the-rest", "the commit succeeds")
-		}
-	})
-}

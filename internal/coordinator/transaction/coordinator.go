@@ -84,6 +84,7 @@ const (
 	endKind
 	describeKind
 	listKind
+	doomKind
 )
 
 // Each of these hands a request to its id's shard. The request's type says what it does.
@@ -98,6 +99,10 @@ func (c *Coordinator) Add(r AddRequest) shard.Pending[struct{}] {
 
 func (c *Coordinator) End(r EndRequest) shard.Pending[Epoch] {
 	return ask[Epoch](c, format.ShardOf(r.ID), endKind, r)
+}
+
+func (c *Coordinator) Doom(r DoomRequest) shard.Pending[struct{}] {
+	return ask[struct{}](c, format.ShardOf(r.ID), doomKind, r)
 }
 
 func (c *Coordinator) Describe(r DescribeRequest) shard.Pending[Description] {
@@ -155,6 +160,8 @@ func (c *Coordinator) Take(id format.Shard, origin *deputy.Origin, body []byte) 
 		return take[AddRequest, struct{}](c, id, body[1:])
 	case endKind:
 		return take[EndRequest, Epoch](c, id, body[1:])
+	case doomKind:
+		return take[DoomRequest, struct{}](c, id, body[1:])
 	case describeKind:
 		return take[DescribeRequest, Description](c, id, body[1:])
 	case listKind:

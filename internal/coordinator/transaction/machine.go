@@ -103,6 +103,8 @@ type id struct {
 	tainted bool
 	// addsUnknown says that an earlier build may have answered AddRequests of this transaction, and those record nothing.
 	addsUnknown bool
+	// doomed says that the transaction has lost a batch, and cannot commit.
+	doomed bool
 
 	parts map[part.Name]*enlistment
 	// added has the transaction's places. One that a waiter waits for becomes true once its record is committed.

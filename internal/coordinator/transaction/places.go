@@ -111,7 +111,7 @@ func (t *id) forgetPlaces() {
 	for _, p := range slices.SortedFunc(maps.Keys(t.added), part.Place.Compare) {
 		t.machine.state.Put(t.partKey(placeholder(p)), nil)
 	}
-	t.added, t.addsUnknown, t.movedOn = nil, false, false
+	t.added, t.addsUnknown, t.movedOn, t.doomed = nil, false, false, false
 	t.dismiss(func(w *waiter) bool { return w.places != nil })
 }
 

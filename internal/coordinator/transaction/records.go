@@ -13,7 +13,7 @@ import (
 // A key begins with its kind. The numbers are stored, and never change.
 //
 //	key             value, after recordVersion
-//	16 id           epochs, last outcome, serial, timeout, last use, whether it is tainted
+//	16 id           epochs, last outcome, serial, timeout, last use, whether it is tainted or doomed
 //	17 id, part     epoch, serial, term, when it was enlisted and how long it has run, its outcome if that is an abort
 //	17 id, place    the same, under a placeholder's name: the place has been added
 //	18 id, place    nothing: the place has been swept
@@ -33,8 +33,8 @@ const recordVersion = 1
 // They take the two for a date to come, and so start the timeout again, as they did while the time was unknown.
 const dateBits, ranGrain = 43, 10 * time.Millisecond
 
-// recordsAdds is a bit above an id's last use, for the same reason. Earlier builds take that for a date to come, and clear it when they next save the id.
-const recordsAdds = 1 << 40
+// These are bits above an id's last use, for the same reason. Earlier builds take that for a date to come, and clear them when they next save the id.
+const recordsAdds, isDoomed = 1 << 40, 1 << 41
 
 // placeholder names the record of an added place. Earlier builds take it for a part that never landed, and drop it with its transaction.
 func placeholder(p part.Place) part.Name { return part.Name{Place: p, First: 1<<62 - 1} }
@@ -96,11 +96,14 @@ func (t *id) save() {
 	e.Uint(uint64(t.last))
 	e.Uint(uint64(t.serial))
 	e.Uint(uint64(t.timeout.Milliseconds()))
-	if t.addsUnknown {
-		e.Uint(uint64(t.usedAt))
-	} else {
-		e.Uint(uint64(t.usedAt) | recordsAdds)
+	use := uint64(t.usedAt)
+	if !t.addsUnknown {
+		use |= recordsAdds
 	}
+	if t.doomed {
+		use |= isDoomed
+	}
+	e.Uint(use)
 	e.Bool(t.tainted)
 	t.put(e.Buf)
 }
@@ -115,7 +118,7 @@ func (t *id) load(d *format.Decoder) {
 	t.current, t.previous, t.lastEpoch = decodeEpoch(d), decodeEpoch(d), decodeEpoch(d)
 	t.last, t.serial = outcome(d.UintUpTo(uint64(fenced))), d.Uint62()
 	t.timeout, t.usedAt, t.tainted = time.Duration(d.Uint31())*time.Millisecond, d.Uint62(), d.Bool()
-	t.usedAt, t.addsUnknown = t.usedAt&^recordsAdds, t.usedAt&recordsAdds == 0
+	t.usedAt, t.addsUnknown, t.doomed = t.usedAt&^(recordsAdds|isDoomed), t.usedAt&recordsAdds == 0, t.usedAt&isDoomed != 0
 }
 
 func (t *id) savePart(e *enlistment) { t.machine.state.Put(t.partKey(e.name), encodePart(e)) }

@@ -106,6 +106,8 @@ func (r EndRequest) apply(m *machine, ticket shard.Ticket, on part.Connection) e
 		return err
 	case m.overworked(t):
 		return kerr.CoordinatorLoadInProgress
+	case r.OwnEpoch && r.Commit && t.doomed:
+		return kerr.TransactionAbortable
 	case r.OwnEpoch:
 		t.end(wish)
 		t.raiseEpoch()
@@ -120,15 +122,23 @@ func (r EndRequest) apply(m *machine, ticket shard.Ticket, on part.Connection) e
 		return deputy.ErrOldConnection
 	case t.reverses(wish):
 		return kerr.InvalidTxnState
+	case r.Commit && t.doomed: // this protocol has no code that makes every client abort
+		t.endWithinEpoch(aborted)
+		return kerr.InvalidTxnState
 	}
+	t.endWithinEpoch(wish)
+	t.answerOnceMarked(ticket)
+	return nil
+}
+
+// endWithinEpoch records the outcome of a transaction whose successor will have the same epoch.
+func (t *id) endWithinEpoch(wish outcome) {
 	if wish == aborted || t.awaitsWrite() {
 		t.forgetSweeps()
 		t.tainted = true
 	}
 	t.end(wish)
 	t.save()
-	t.answerOnceMarked(ticket)
-	return nil
 }
 
 // repeat answers for a transaction whose epoch has ended since.

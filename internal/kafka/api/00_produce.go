@@ -65,6 +65,8 @@ type produce struct {
 	// transactionalID is empty if there is none.
 	transactionalID string
 	partitions      []producePartition
+	// connected is the connection's transactingSince, for others than its reader.
+	connected time.Time
 
 	promise transport.Promise
 	conn    *conn
@@ -201,6 +203,7 @@ func (p *produce) begin(c *call) {
 	}
 	p.client = compat.Produce{Request: c.request(), Acks: p.Acks, Transactional: p.transactionalID != "", Batches: p}
 	p.route = steer.ProduceRoute{Produce: &p.client, Pause: c.conn.pause}
+	p.connected = c.conn.transactingSince
 	p.client.Begin()
 }
 
@@ -373,6 +376,18 @@ func (p *produce) storedNothing() bool {
 }
 
 func (p *produce) finish() {
+	if lost := p.client.LostBatch(); lost != nil {
+		go func() {
+			p.doomTransaction(lost)
+			p.release()
+		}()
+		return
+	}
+	p.release()
+}
+
+// release lets the reply go.
+func (p *produce) release() {
 	p.promise.Keep(p.storedNothing())
 	p.client.Finish()
 	p.route.End() // if the connection has closed, no reply was encoded

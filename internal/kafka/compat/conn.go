@@ -105,8 +105,8 @@ func (c *Conn) Discovered() bool { return c.discovered.Load() }
 // Gets reports whether the client is one of those that a workaround is for. Outside this package it is only for package steer.
 func (c *Conn) Gets(w Set) bool { return Set(c.workarounds.Load()).Has(w) }
 
-// InNoRow is true of a client that is not known, or only for how its batches are kept in order and how it finds new nodes.
-func (c *Conn) InNoRow() bool { return !c.Gets(^(ForOrder | ListBootstrap)) }
+// InNoRow is true of a client that is not known, or only for how its batches are kept in order or refused, and how it finds new nodes.
+func (c *Conn) InNoRow() bool { return !c.Gets(^(ForOrder | ListBootstrap | AbortsByItself)) }
 
 // greetingVersion is that of its ApiVersions, or -1.
 func (c *Conn) greetingVersion() int16 { return int16(c.greeting.Load()) - 1 }

@@ -115,6 +115,8 @@ type Produce struct {
 	abandoned, followed bool
 	// surplus says that some of its batches were not decoded, and plainSurplus that one of those has no idempotence.
 	surplus, plainSurplus bool
+	// doomed is for [Produce.NoteDoomed].
+	doomed atomic.Bool
 }
 
 // Attempts yields the request's batches in order.

@@ -88,6 +88,9 @@ func (c *Conn) mayHaveStalled(b batch.Batch) bool {
 // code is for the batch's outcome. A refusal speaks for one attempt, and no node knows of the earlier ones. A client
 // that would take it to cover those too is put in doubt first. It remembers that, whatever it is told later.
 func (p *Produce) code(try *Attempt, err error) int16 {
+	if p.dooms(try, err) && !p.doomed.Load() {
+		return CodeInDoubt
+	}
 	code := PartitionCode(err)
 	if code == CodeRetry && !try.doubted && (p.abortFreesSequences() || p.Gets(DoubtFirst) && p.mayLoseItsSequence(try)) {
 		return CodeInDoubt

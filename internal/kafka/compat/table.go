@@ -43,6 +43,7 @@ const (
 	LoneAcks
 	EpochAfterAbort
 	StandInForReaders
+	AbortsByItself
 
 	// unknownFranzGo has no row. It marks a franz-go that gives no version, for [Traits.ForOldFranzGo].
 	unknownFranzGo
@@ -196,6 +197,12 @@ var table = []workaround{
 		problem: "An abort without `flush` can leave a producer's sequences behind or ahead of those that are stored. A later transaction in the same epoch is then refused, and has to abort too.",
 		remedy:  "Once an abort is done, EndTxn gets UNKNOWN_PRODUCER_ID. The client asks for its next epoch, and then reports success. The code shows only in its debug log and on the wire.",
 		code:    "kafka/compat/transactions.go", journal: "bugs/gap-after-an-abort.md",
+	},
+	{
+		name: "aborts-by-itself", member: AbortsByItself, affects: []releases{java.all(), librdkafka.all(), kafkaPython.all(), sarama.all()},
+		problem: "A producer refuses to commit a transaction that has lost a batch, which aiokafka and others do not. Java and kafka-python may split a batch that is too large, and then lose nothing.",
+		remedy:  "A final refusal of its batch leaves the transaction to the client. Any other client's transaction can then only abort.",
+		code:    "kafka/compat/produce_doom.go", journal: "bugs/aiokafka-commits-the-rest.md",
 	},
 	{
 		// Older releases have no leader epochs, by which to ignore a stand-in that is out of date.

@@ -18,8 +18,8 @@ func TestRecognisingAClientTakesLittleMemory(t *testing.T) {
 
 func TestClientsAreKnownByTheirNamesAndVersions(t *testing.T) {
 	const (
-		anyJava       = NoRacks | Nudge | NudgeProducer | OwnersForWriters | LateRetries | NoFence | NumberedByRequest | Hush | LargerFetches | OpenEnds | EarlyHangUp | ListBootstrap
-		anyLibrdkafka = NoPositionEpochs | SlowRevocation | RepeatOffsetFetch | NoRacks | Nudge | NudgeProducer | OwnersForWriters | Aliases | HintsOnAcks | NoFence | NumberedByTime | EarlyRefusals | LargerFetches | OpenEnds | EarlyHangUp | NoImpliedAcks
+		anyJava       = NoRacks | Nudge | NudgeProducer | OwnersForWriters | LateRetries | NoFence | NumberedByRequest | Hush | LargerFetches | OpenEnds | EarlyHangUp | ListBootstrap | AbortsByItself
+		anyLibrdkafka = NoPositionEpochs | SlowRevocation | RepeatOffsetFetch | NoRacks | Nudge | NudgeProducer | OwnersForWriters | Aliases | HintsOnAcks | NoFence | NumberedByTime | EarlyRefusals | LargerFetches | OpenEnds | EarlyHangUp | NoImpliedAcks | AbortsByItself
 		anyFranzGo    = Nudge | NudgeOnDeparture | NudgeProducer | Aliases | AwaitNews | NoFence | NumberedByTime | LargerFetches | OpenEnds | SteadyRetries
 	)
 	for client, want := range map[introduction]Set{
@@ -37,8 +37,8 @@ func TestClientsAreKnownByTheirNamesAndVersions(t *testing.T) {
 		{"kgo", "v1.21.7"}:                                  anyFranzGo | NeverSteer | UntoldEnds | DoubtFirst | DoubtInTransactions,
 		{"kgo", "v1.22.3"}:                                  anyFranzGo | NeverSteer | UntoldEnds | DoubtInTransactions,
 		{"kgo", "v1.100.0"}:                                 anyFranzGo | DoubtInTransactions,
-		{"kafka-python", "3.0.12"}:                          NoFence | NumberedByTime | Hush | StayPaused | ListBootstrap,
-		{"sarama", "v1.46.0"}:                               NoFence | NumberedByTime,
+		{"kafka-python", "3.0.12"}:                          NoFence | NumberedByTime | Hush | StayPaused | ListBootstrap | AbortsByItself,
+		{"sarama", "v1.46.0"}:                               NoFence | NumberedByTime | AbortsByItself,
 		{"", ""}:                                            0,
 	} {
 		if got := Match(client.software, client.version); got != want {

@@ -18,6 +18,8 @@ const usualOutlineBytes = 512 << 10
 type LeftOutBatch struct {
 	Place, Bytes int
 	Idempotent   bool
+	// Header is kept only of a transactional batch.
+	Header [batch.HeaderBytes]byte
 }
 
 // AbridgeProduce reads a Produce request as a stream, and returns it with the batches that fit in room. The others are empty.
@@ -84,11 +86,15 @@ func (a *abridger) batch() {
 	switch bytes := a.length(4); {
 	case bytes > a.room:
 		header, _ := a.from.Peek(batch.HeaderBytes)
-		idempotent := min(len(header), bytes) == batch.HeaderBytes && batch.Batch(header).Idempotent()
+		left := LeftOutBatch{Place: a.partitions, Bytes: bytes}
+		left.Idempotent = min(len(header), bytes) == batch.HeaderBytes && batch.Batch(header).Idempotent()
+		if left.Idempotent && batch.Batch(header).Transactional() {
+			copy(left.Header[:], header)
+		}
 		a.skip(bytes)
 		empty := Encoder{Buf: a.kept[:lengthAt], Flexible: a.flexible}
 		empty.Length(0)
-		a.kept, a.leftOut = empty.Buf, append(a.leftOut, LeftOutBatch{a.partitions, bytes, idempotent})
+		a.kept, a.leftOut = empty.Buf, append(a.leftOut, left)
 	case bytes > 0:
 		if cap(a.kept)-len(a.kept) < bytes { // make room for all that is likely to be kept, so that no batch is copied twice
 			a.kept = slices.Grow(a.kept, min(a.unread(), a.room+usualOutlineBytes))

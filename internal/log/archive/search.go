@@ -20,13 +20,19 @@ type Search struct {
 	Root      *format.Root
 	Start     int64
 	Timestamp int64
+	// End, unless it is zero, is the offset of a batch from which on nothing counts.
+	End int64
 	// Greatest first raises Timestamp to the greatest that is packed from Start on.
 	Greatest bool
+	// raisedAtEnd says that this has been done for the chunk that End cuts in two.
+	raisedAtEnd bool
 
 	Event batch.Event
 	Found bool
 	Err   error
 }
+
+func (s *Search) end() int64 { return cmp.Or(s.End, math.MaxInt64) }
 
 // A probe is a search that has come down to a chunk.
 type probe struct {
@@ -45,7 +51,7 @@ func (x Index) Search(ctx context.Context, searches []Search) {
 			continue
 		}
 		for _, some := range stretches(s.Root, s.Start) {
-			plain, of = append(plain, Search{Root: some.root, Start: some.from, Timestamp: s.Timestamp, Greatest: s.Greatest}), append(of, s)
+			plain, of = append(plain, Search{Root: some.root, Start: some.from, End: s.End, Timestamp: s.Timestamp, Greatest: s.Greatest}), append(of, s)
 		}
 	}
 	x.searchPlain(ctx, plain)
@@ -99,6 +105,8 @@ func (w *walk) nextChunk(s *Search) (chunk format.Ref, found bool) {
 	}
 	w.visit(s.Root, s.Start, func(ref format.Ref) step {
 		switch {
+		case ref.Base >= s.end():
+			return stop
 		case ref.MaxTimestamp < s.Timestamp:
 			return pass
 		case ref.Level > format.ChunkLevel:
@@ -110,23 +118,27 @@ func (w *walk) nextChunk(s *Search) (chunk format.Ref, found bool) {
 	return chunk, found
 }
 
-// raise opens only what Start cuts in two, and only if that might hold the greatest timestamp. If that is a chunk, it is left to the caller.
+func (s *Search) covers(ref format.Ref) bool { return ref.Base >= s.Start && ref.End <= s.end() }
+
+// raise opens only what Start or End cuts in two, and only if that might hold the greatest timestamp. The last such chunk is left to the caller.
 func (w *walk) raise(s *Search) (cut format.Ref, done bool) {
 	greatest := int64(math.MinInt64)
 	if s.Root != nil {
 		for _, ref := range after(s.Root.Refs, s.Start) {
-			if ref.Base >= s.Start {
+			if s.covers(ref) {
 				greatest = max(greatest, ref.MaxTimestamp)
 			}
 		}
 	}
 	done = w.visit(s.Root, s.Start, func(ref format.Ref) step {
 		switch {
-		case ref.Base >= s.Start || ref.MaxTimestamp <= greatest:
+		case ref.Base >= s.end():
+			return stop
+		case s.covers(ref) || ref.MaxTimestamp <= greatest:
 			greatest = max(greatest, ref.MaxTimestamp)
 		case ref.Level > format.ChunkLevel:
 			return enter
-		default:
+		case ref.Base < s.Start || !s.raisedAtEnd:
 			cut = ref
 		}
 		return pass
@@ -165,11 +177,13 @@ func (x Index) readChunks(ctx context.Context, probes []probe) {
 // tell takes searches past a chunk that they have in common. Each may decompress it, and one request can have any number.
 func tell(ctx context.Context, probes []probe, batches []byte, err error) {
 	for _, p := range probes {
+		batches := batch.Before(batches, p.end())
 		switch err := cmp.Or(err, ctx.Err()); {
 		case err != nil:
 			p.Err = err
 		case p.Greatest:
-			p.Timestamp, p.Greatest = max(p.Timestamp, batch.MaxTimestampFrom(batches, p.Start)), false
+			p.Timestamp = max(p.Timestamp, batch.MaxTimestampFrom(batches, p.Start))
+			p.Greatest, p.raisedAtEnd = p.chunk.Base > p.Start, true
 		default:
 			if p.Event, p.Found = batch.Search(batches, p.Start, p.Timestamp); !p.Found {
 				p.Start = p.chunk.End

@@ -13,7 +13,7 @@ import (
 
 func TestSearchesAgreeWithReadingEveryEvent(t *testing.T) {
 	random, l := rand.New(rand.NewPCG(1, 0)), newTestLane(t)
-	var timestamps []int64
+	var timestamps, ends []int64
 	for range 3 * fanOut {
 		for range 1 + random.IntN(3) {
 			some := make([]int64, 1+random.IntN(4))
@@ -25,19 +25,24 @@ func TestSearchesAgreeWithReadingEveryEvent(t *testing.T) {
 			}
 			l.append(part(0), 10, some...)
 			timestamps = append(timestamps, some...)
+			ends = append(ends, int64(len(timestamps)))
 		}
 		l.must(l.pack(PackBytes))
 	}
-	searches := make([]Search, 1000)
+	searches := make([]Search, 3000)
 	for i := range searches {
 		searches[i] = Search{Root: l.history.Root(part(0)), Start: random.Int64N(int64(len(timestamps))), Timestamp: random.Int64N(5000)}
 		if i%2 == 0 {
 			searches[i].Timestamp, searches[i].Greatest = math.MinInt64, true
 		}
+		if next, _ := slices.BinarySearch(ends, searches[i].Start+1); i >= 1000 {
+			searches[i].End = ends[min(next+random.IntN(1<<random.IntN(9)), len(ends)-1)]
+		}
 	}
 	asked := slices.Clone(searches)
 	l.keeper.Search(t.Context(), searches)
 	for i, s := range asked {
+		timestamps := timestamps[:min(s.end(), int64(len(timestamps)))]
 		if s.Greatest {
 			s.Timestamp = slices.Max(timestamps[s.Start:])
 		}

@@ -45,9 +45,11 @@ func trySeeks(ctx context.Context, stored Stored, lookups []*Lookup, find Finder
 	for i, q := range lookups {
 		views[i], q.Err = find(q.Partition, q.LeaderEpoch)
 		searches[i] = archive.Search{Root: views[i].Root, Start: views[i].Start, Timestamp: q.Argument}
-		if q.Question == NewestTime && q.Err == nil {
-			searches[i].Greatest = true
-			searches[i].Timestamp, q.Err = newestUnpacked(ctx, stored, &views[i])
+		if s := &searches[i]; q.Question == NewestTime && q.Err == nil {
+			if s.Greatest, s.End = true, views[i].End; q.Committed {
+				s.End = views[i].Stable()
+			}
+			s.Timestamp, q.Err = newestUnpacked(ctx, stored, &views[i], s.End)
 		}
 	}
 	stored.Search(ctx, searches)
@@ -62,16 +64,19 @@ func trySeeks(ctx context.Context, stored Stored, lookups []*Lookup, find Finder
 	})
 }
 
-// newestUnpacked is the greatest timestamp in the runs, from the partition's start on.
-func newestUnpacked(ctx context.Context, stored Stored, p *fold.Sighting) (int64, error) {
+// newestUnpacked is the greatest timestamp in the runs, from the partition's start up to an end.
+func newestUnpacked(ctx context.Context, stored Stored, p *fold.Sighting, end int64) (int64, error) {
 	greatest := int64(math.MinInt64)
 	for _, run := range p.Runs {
-		if run.Base < p.Start {
+		if run.Base >= end {
+			break
+		}
+		if run.Base < p.Start || run.End > end {
 			data, err := awaitBatches(ctx, stored, p, &run)
 			if err != nil {
 				return 0, err
 			}
-			run.MaxTimestamp = batch.MaxTimestampFrom(data, p.Start)
+			run.MaxTimestamp = batch.MaxTimestampFrom(batch.Before(data, end), p.Start)
 		}
 		greatest = max(greatest, run.MaxTimestamp)
 	}

@@ -22,17 +22,18 @@ type Gate struct {
 
 // Pass reports whether a request came on the connection that carried the last, or on one that was made since. If so it is now the last.
 func (g *Gate) Pass(c Connection, now time.Time) bool {
-	if !g.admits(c) {
+	if !g.Admits(c) {
 		return false
 	}
 	*g = Gate{c.ID, now}
 	return true
 }
 
-func (g *Gate) admits(c Connection) bool { return g.At.IsZero() || g.Carries(c) || c.Since.After(g.At) }
+// Admits is Pass, but changes nothing.
+func (g *Gate) Admits(c Connection) bool { return g.At.IsZero() || g.Carries(c) || c.Since.After(g.At) }
 
 // Carries reports whether a connection brought the last request.
 func (g *Gate) Carries(c Connection) bool { return c.ID == g.Carrier && c.ID != 0 }
 
 // LeftBehind reports whether the producer is known to have gone from a connection to another. Unlike Pass, it gives the benefit of any doubt.
-func (g *Gate) LeftBehind(c Connection) bool { return g.Carrier != 0 && c.ID != 0 && !g.admits(c) }
+func (g *Gate) LeftBehind(c Connection) bool { return g.Carrier != 0 && c.ID != 0 && !g.Admits(c) }

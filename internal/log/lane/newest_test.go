@@ -4,7 +4,6 @@ import (
 	"testing"
 
 	"driftlog/internal/batch/batchtest"
-	"driftlog/test/known"
 )
 
 func TestTheNewestCommittedTimestampIsFoundBehindAnOpenPart(t *testing.T) {
@@ -18,10 +17,7 @@ func TestTheNewestCommittedTimestampIsFoundBehindAnOpenPart(t *testing.T) {
 	owner.enlistLast()
 	owner.finish(nil)
 	q := &Lookup{Partition: payments, LeaderEpoch: AnyLeaderEpoch, Question: NewestTime, Committed: true}
-	switch LookUp(t.Context(), asked{owner}, asked{owner}, []*Lookup{q}); {
-	case q.Err != nil || q.Offset > 0:
+	if LookUp(t.Context(), asked{owner}, asked{owner}, []*Lookup{q}); q.Err != nil || q.Offset != 0 {
 		t.Errorf("it is at offset %d: %v", q.Offset, q.Err)
-	case q.Offset < 0:
-		known.Shows(t, "newest-committed", "there is said to be no event")
 	}
 }

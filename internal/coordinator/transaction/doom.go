@@ -1,0 +1,35 @@
+package transaction
+
+import (
+	"github.com/twmb/franz-go/pkg/kerr"
+
+	"driftlog/internal/coordinator/deputy"
+	"driftlog/internal/coordinator/shard"
+	"driftlog/internal/log/part"
+)
+
+// A DoomRequest says that one of a transaction's batches is refused for good, so that it can only abort.
+// Its answer is a struct{}, and comes once that is on record, or the transaction is known to be over.
+// If the batch may be a late one of an earlier transaction, it has to come again on a new connection.
+type DoomRequest struct {
+	ID   string
+	From Epoch
+}
+
+func (r DoomRequest) apply(m *machine, ticket shard.Ticket, on part.Connection) error {
+	if m.overworked(nil) {
+		return kerr.CoordinatorLoadInProgress
+	}
+	if t := m.ids[r.ID]; t.admit(r.From) == nil && t.mayWrite() {
+		if t.lastEpoch == t.current && !t.gate.Admits(on) {
+			return deputy.ErrOldConnection
+		}
+		t.doomed = true
+		t.save()
+	}
+	m.state.Reply(shard.Reply{Ticket: ticket, Answer: struct{}{}})
+	return nil
+}
+
+// mayWrite is false between two transactions of one epoch, when any batch must be a late one.
+func (t *id) mayWrite() bool { return len(t.added) > 0 || t.lastEpoch != t.current || t.addsUnknown }

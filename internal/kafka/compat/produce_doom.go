@@ -1,0 +1,65 @@
+package compat
+
+import (
+	"errors"
+
+	"github.com/twmb/franz-go/pkg/kerr"
+
+	"driftlog/internal/batch"
+	"driftlog/internal/log/lane"
+)
+
+// Some clients commit a transaction whatever has become of its batches. So such a client
+// hears of a final refusal only once its coordinator has recorded that the transaction cannot commit.
+
+// LostBatch is a batch for whose sake the request's transaction must be doomed before the reply, or nil.
+func (p *Produce) LostBatch() batch.Batch {
+	if !p.Transactional {
+		return nil
+	}
+	for try := range p.Attempts {
+		if _, _, err := p.outcome(try); p.dooms(try, err) {
+			return try.header()
+		}
+	}
+	return nil
+}
+
+// NoteDoomed lets the reply give final refusals. Until then they are [CodeInDoubt], and the client sends those batches again.
+func (p *Produce) NoteDoomed() { p.doomed.Store(true) }
+
+// dooms reports whether an outcome takes a batch out of a transaction that its client could still commit.
+func (p *Produce) dooms(try *Attempt, err error) bool {
+	if err == nil || !p.Transactional || p.Gets(AbortsByItself) {
+		return false
+	}
+	b := try.header()
+	if b == nil || !b.Transactional() {
+		return false
+	}
+	switch code := kerr.TypedErrorForCode(PartitionCode(err)); code {
+	case kerr.TransactionalIDAuthorizationFailed: // the transaction is someone else's
+		return false
+	case kerr.InvalidProducerEpoch, kerr.InvalidTopicException: // it is over, or the batch would be gone anyway
+		return false
+	case kerr.UnknownProducerID:
+		return try.Append != nil && errors.Is(try.Append.Err, lane.ErrOutOfOrder)
+	case kerr.MessageTooLarge:
+		return b.Count() == 1 || !p.mayBeOldJava(b)
+	default:
+		return !code.Retriable
+	}
+}
+
+// header is nil if the client sent no whole batch.
+func (try *Attempt) header() batch.Batch {
+	if try.LeftOut != nil {
+		return try.LeftOut.Header[:]
+	}
+	return batch.First(try.Records)
+}
+
+// mayBeOldJava is true of Java before 2.4, which does not name itself. It splits a batch that is too large, as later releases do.
+func (p *Produce) mayBeOldJava(b batch.Batch) bool {
+	return p.unnamed.Load() && p.greetingVersion() > 0 && b.LeaderEpoch() == NoLeaderEpoch
+}
