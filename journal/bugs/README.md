@@ -206,7 +206,7 @@ T transactions, H a hang, S security, M memory, P a promise of time, and C a tes
 | [timed-out-and-fenced](timed-out-and-fenced.md) | A producer that aborts after a timeout is fenced for good (open) |
 | [old-retry-append-time](old-retry-append-time.md) | An old retry is refused under LogAppendTime (open) |
 | [kafkajs-overlapping-sends](kafkajs-overlapping-sends.md) | The refusal after an abort reorders KafkaJS's sends, and fails old Sarama's (open) |
-| [aiokafka-commits-the-rest](aiokafka-commits-the-rest.md) | aiokafka commits half a transaction (open) |
+| [aiokafka-commits-the-rest](aiokafka-commits-the-rest.md) | aiokafka committed half a transaction |
 | [refused-commit-lands](refused-commit-lands.md) | A commit that had made way landed after the next one |
 | [java-splits-slowly](java-splits-slowly.md) | A Java producer that splits its batches times out |
 | [denied-lag](denied-lag.md) | `/metrics` showed the lag of a topic that its reader was denied |
@@ -214,5 +214,5 @@ T transactions, H a hang, S security, M memory, P a promise of time, and C a tes
 | [sealed-loss](sealed-loss.md) | A seal was written under the key of a lost segment |
 | [habits-of-puts](habits-of-puts.md) | A proxy's bare 200 with an ETag counted as a stored put |
 | [recorded-about-buckets](recorded-about-buckets.md) | Four recorded leads about buckets that need no change |
-| [newest-committed](newest-committed.md) | The greatest timestamp is not found behind an open transaction |
+| [newest-committed](newest-committed.md) | The greatest timestamp was not found behind an open transaction |
 | [reversed-by-a-late-add](reversed-by-a-late-add.md) | A late Add at a new coordinator lets an abort reverse a commit |
