@@ -129,6 +129,26 @@ func TestAnUnknownUserIsChallengedLikeAKnownOne(t *testing.T) {
 	}
 }
 
+func TestUnknownUsersAreChallengedLikeThoseOfEveryTool(t *testing.T) {
+	r := newRig(t)
+	r.ask(&kmsg.AlterUserSCRAMCredentialsRequest{Upsertions: []kmsg.AlterUserSCRAMCredentialsRequestUpsertion{
+		{Name: "bob", Mechanism: SHA512, Iterations: 8192, Salt: []byte("1kf3v0q9zt8m2x7c5w4hbn6rjd"), SaltedPassword: make([]byte, 64)},
+	}})
+	looks := func(user string) string {
+		_, first, _ := r.login(scram.Auth{User: user, Pass: "guess"}.AsSha512Mechanism())
+		fields := regexp.MustCompile(`,s=(.*),i=(.*)`).FindStringSubmatch(first)
+		salt, _ := base64.StdEncoding.DecodeString(fields[1])
+		return fmt.Sprint(len(salt), regexp.MustCompile(`^1[0-9a-z]+$`).Match(salt), " ", fields[2])
+	}
+	unknown := map[string]bool{}
+	for i := range 30 {
+		unknown[looks(fmt.Sprint("nobody", i))] = true
+	}
+	if ann, bob := looks("ann"), looks("bob"); !unknown[ann] || !unknown[bob] {
+		t.Errorf("the users look like %q and %q, and others like %v", ann, bob, unknown)
+	}
+}
+
 func TestADoubledNonceIsForgivenButNotAWrongProofOrAReplay(t *testing.T) {
 	r := newRig(t)
 	stored, hash := r.policy.Load().credentialsOf("ann")[0], hashes[SHA256]

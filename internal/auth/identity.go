@@ -24,12 +24,41 @@ func userIdentity(name, host string) identity {
 	return identity{principals: []string{userPrefix + name}, host: host}
 }
 
-// grantees are the principals whose rights the client has. Denials also go by its former name, always.
+// grantees are the principals whose rights the client has.
 func (who identity) grantees(p *Policy) []string {
 	if who.former == "" || who.lossy || p.security.ExactSubjects {
 		return who.principals
 	}
 	return append(slices.Clip(who.principals), who.former)
+}
+
+// alsoDeniedAs are further principals whose denials hold for the client: its former name, and its subject with the parts of a set in any order.
+func (who identity) alsoDeniedAs(p *Policy) (principals []string) {
+	if who.former != "" {
+		principals = append(principals, who.former)
+	}
+	for _, principal := range who.principals {
+		if mayHaveSets(principal) {
+			principals = append(principals, p.deniedSets()[withSortedSets(principal)]...)
+		}
+	}
+	if mayHaveSets(who.former) {
+		principals = append(principals, p.deniedSets()[withSortedSets(who.former)]...)
+	}
+	return principals
+}
+
+// findDeniedSets returns the principals of denials that join parts of a subject by "+", by [withSortedSets].
+func (p *Policy) findDeniedSets() map[string][]string {
+	denied, last := map[string][]string{}, ""
+	p.acls.Scan(func(acl format.ACL) bool {
+		if acl.Permission == deny && acl.Principal != last && mayHaveSets(acl.Principal) {
+			sorted := withSortedSets(acl.Principal)
+			denied[sorted], last = append(denied[sorted], acl.Principal), acl.Principal
+		}
+		return true
+	})
+	return denied
 }
 
 // encode is for another node. One of an earlier build gets the principal that it would have made itself.

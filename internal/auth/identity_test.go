@@ -15,7 +15,6 @@ import (
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"driftlog/internal/format"
-	"driftlog/test/known"
 )
 
 // withSubject logs in by a certificate, whose subject is written last part first. The session is the one that another node gets.
@@ -25,9 +24,13 @@ func (r *rig) withSubject(subject string) *Session {
 		"jurisdictionC": {1, 3, 6, 1, 4, 1, 311, 60, 2, 1, 3},
 	}
 	var names pkix.RDNSequence
-	for _, part := range slices.Backward(strings.Split(subject, ",")) {
-		kind, value, _ := strings.Cut(part, "=")
-		names = append(names, pkix.RelativeDistinguishedNameSET{{Type: types[kind], Value: value}})
+	for _, parts := range slices.Backward(strings.Split(subject, ",")) {
+		var set pkix.RelativeDistinguishedNameSET
+		for part := range strings.SplitSeq(parts, "+") {
+			kind, value, _ := strings.Cut(part, "=")
+			set = append(set, pkix.AttributeTypeAndValue{Type: types[kind], Value: value})
+		}
+		names = append(names, set)
 	}
 	raw, _ := asn1.Marshal(names)
 	public, key, _ := ed25519.GenerateKey(rand.Reader)
@@ -64,6 +67,8 @@ func TestADenialHoldsInEverySpellingOfASubjectNewOrOld(t *testing.T) {
 	for subject, spellings := range map[string][]string{
 		"O=Kestrel,CN=till":             {"CN=till,O=Kestrel"},
 		"CN=till,OU=a,OU=b":             {"CN=till,OU=b+OU=a"},
+		"CN=o+O=y+OU=x":                 {"O=y+OU=x+CN=o", "OU=x+CN=o+O=y"},
+		"CN=o+O=y,OU=x+DC=é":            {"O=y+CN=o,OU=x+DC=é", `O=y+CN=o,OU=x+DC=\C3\A9`},
 		"CN=till,CN=shops":              {"CN=till"},
 		"CN=till,DC=kestrel,DC=example": nil,
 		"CN=till,jurisdictionC=GB":      {"CN=till,1.3.6.1.4.1.311.60.2.1.3=#13024742"},
@@ -117,12 +122,15 @@ func TestADenialThatCouldMatchNobodyIsRefused(t *testing.T) {
 	}
 }
 
-// A certificate has the parts of one set in a fixed order, in which these two are spelt OU=x+O=y.
-func TestADenialWithItsSetInAnotherOrderIsRefused(t *testing.T) {
-	resp := newRig(t).ask(&kmsg.CreateACLsRequest{Creations: []kmsg.CreateACLsRequestCreation{{
-		ResourceType: kmsg.ACLResourceTypeTopic, ResourceName: "a", ResourcePatternType: literal, Principal: "User:O=y+OU=x+CN=o", Host: "*", Operation: Read, PermissionType: deny,
-	}}})
-	if resp.(*kmsg.CreateACLsResponse).Results[0].ErrorCode == 0 {
-		known.Shows(t, "denial-out-of-order", "it is taken")
+func TestAGrantGoesByTheOrderOfASetAndADenialByThatOfTheSets(t *testing.T) {
+	r := newRig(t)
+	r.apply(format.AccessChange{Security: &format.Security{Certificates: true, ExactSubjects: true}})
+	r.grant("allow User:* * read literal b", "deny User:CN=o,OU=x+O=y * read literal b")
+	if till := r.withSubject("O=y+OU=x,CN=o"); !till.Allows(Read, Topic("b")) {
+		t.Error("it is held by the denial of another subject")
+	}
+	r.grant("allow User:O=y+OU=x+CN=o * read literal a", "deny User:O=y+OU=x+CN=o * read literal c")
+	if r.withSubject("CN=o+O=y+OU=x").Allows(Read, Topic("a")) {
+		t.Error("it has a grant in a spelling that is not its own")
 	}
 }

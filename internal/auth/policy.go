@@ -9,6 +9,7 @@ package auth
 import (
 	"cmp"
 	"iter"
+	"sync"
 	"unsafe"
 
 	"github.com/tidwall/btree"
@@ -23,10 +24,13 @@ type Policy struct {
 	acls        *btree.BTreeG[format.ACL]
 	security    format.Security
 	bytes       int
+	// These are worked out when they are first needed, which most policies never see.
+	deniedSets func() map[string][]string
+	shapes     func() []shape
 }
 
 // EmptyPolicy has no users and allows nothing.
-var EmptyPolicy = &Policy{
+var EmptyPolicy = withDerived(&Policy{
 	credentials: btree.NewBTreeG(func(a, b format.Credential) bool {
 		return cmp.Or(cmp.Compare(a.User, b.User), cmp.Compare(a.Mechanism, b.Mechanism)) < 0
 	}),
@@ -35,11 +39,16 @@ var EmptyPolicy = &Policy{
 			cmp.Compare(a.Pattern, b.Pattern), cmp.Compare(a.Name, b.Name), cmp.Compare(a.Host, b.Host),
 			cmp.Compare(a.Operation, b.Operation), cmp.Compare(a.Permission, b.Permission)) < 0
 	}),
+})
+
+func withDerived(p *Policy) *Policy {
+	p.deniedSets, p.shapes = sync.OnceValue(p.findDeniedSets), sync.OnceValue(p.findShapes)
+	return p
 }
 
 // With returns the policy after a change. It refuses one that [Administer] would not have made.
 func (p *Policy) With(change format.AccessChange) (*Policy, error) {
-	next := &Policy{p.credentials.Copy(), p.acls.Copy(), p.security, p.bytes}
+	next := withDerived(&Policy{credentials: p.credentials.Copy(), acls: p.acls.Copy(), security: p.security, bytes: p.bytes})
 	if change.Security != nil {
 		next.security = *change.Security
 	}
@@ -163,8 +172,9 @@ func (p *Policy) bearingOn(who identity, search func(principal string, visit fun
 			search(principal, visit)
 		}
 		search(everyUser, visit)
-		if onlyDenials = true; who.former != "" {
-			search(who.former, visit)
+		onlyDenials = true
+		for _, principal := range who.alsoDeniedAs(p) {
+			search(principal, visit)
 		}
 	}
 }

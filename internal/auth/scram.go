@@ -3,12 +3,9 @@ package auth
 import (
 	"cmp"
 	"context"
-	"crypto/hkdf"
 	"crypto/hmac"
-	"crypto/sha256"
 	"crypto/subtle"
 	"encoding/base64"
-	"fmt"
 	"strings"
 
 	"github.com/xdg-go/scram"
@@ -91,19 +88,4 @@ func (l *scramLogin) checkDoubledNonce(final string) (reply string, proven bool)
 	subtle.XORBytes(key, key, sign(hash, l.credential.StoredKey, exchange))
 	reply = "v=" + base64.StdEncoding.EncodeToString(sign(hash, l.credential.ServerKey, exchange))
 	return reply, hmac.Equal(digestOf(hash, key), l.credential.StoredKey)
-}
-
-// decoy is a credential for a user who has none, so that the exchange fails only at the proof, as
-// it does for a wrong password. It is shaped like a real one, and is the same every time.
-func (g *Guard) decoy(policy *Policy, user string, mechanism int8) format.Credential {
-	model, found := policy.credentials.Min()
-	if !found {
-		model = format.Credential{Iterations: minIterations, Salt: make([]byte, saltBytes)}
-	}
-	salt, err := hkdf.Key(sha256.New, g.config.Secret(), nil, fmt.Sprintf("decoy salt %d %s", mechanism, user), len(model.Salt))
-	if err != nil {
-		panic("auth: a stored salt is too long: " + err.Error())
-	}
-	noKey := make([]byte, hashes[mechanism]().Size())
-	return format.Credential{Iterations: model.Iterations, Salt: salt, StoredKey: noKey, ServerKey: noKey}
 }

@@ -133,6 +133,20 @@ func isSubject(name string) bool {
 	return (kafka || openssl || name == former.String()) && !strings.ContainsFunc(name, unicode.IsControl)
 }
 
+var subjectSet = regexp.MustCompile(`(\\.|[^,])+`)
+
+func mayHaveSets(principal string) bool {
+	return strings.Contains(principal, "+") && strings.Contains(principal, "=")
+}
+
+// withSortedSets is the same for principals that differ only in the order of parts which "+" joins.
+// That order follows from a certificate's encoding, and means nothing.
+func withSortedSets(principal string) string {
+	return subjectSet.ReplaceAllStringFunc(strings.TrimPrefix(principal, userPrefix), func(set string) string {
+		return strings.Join(slices.Sorted(slices.Values(subjectPart.FindAllString(set, -1))), "+")
+	})
+}
+
 // parsePart is lenient, and returns no type for what it cannot read at all.
 func parsePart(part string) (a pkix.AttributeTypeAndValue, encoded []byte) {
 	oid, value, _ := strings.Cut(part, "=")
