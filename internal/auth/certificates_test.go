@@ -11,7 +11,6 @@ import (
 	"testing"
 
 	"driftlog/internal/auth/localca"
-	"driftlog/test/known"
 )
 
 func TestATLSSessionIsResumedOnlyWhileItsClientsCAIsTrusted(t *testing.T) {
@@ -108,8 +107,18 @@ func TestAChainWhoseSecondCertificateIsGarbledIsRefused(t *testing.T) {
 	first, _ := os.ReadFile(node.File)
 	second, _ := os.ReadFile(ca.File)
 	lines, file := bytes.SplitAfter(second, []byte("\n")), filepath.Join(t.TempDir(), "chain.pem")
-	os.WriteFile(file, slices.Concat(first, slices.Concat(slices.Insert(lines, 3, lines[2])...)), 0o600)
-	if _, err := (CertificateFiles{file, node.File, ca.File}).load(); err == nil {
-		known.Shows(t, "garbled-chain", "a certificate that has one line twice is taken")
+	for at := 1; at < len(lines)-3; at++ {
+		os.WriteFile(file, slices.Concat(first, slices.Concat(slices.Insert(slices.Clone(lines), at, lines[at])...)), 0o600)
+		for _, files := range []CertificateFiles{{file, node.File, ca.File}, {node.File, node.File, file}} {
+			if _, err := files.load(); err == nil {
+				t.Errorf("with line %d twice, %+v is taken", at, files)
+			}
+		}
+		swapped := slices.Clone(lines)
+		swapped[at], swapped[at+1] = swapped[at+1], swapped[at]
+		os.WriteFile(file, slices.Concat(first, slices.Concat(swapped...)), 0o600)
+		if _, err := (CertificateFiles{file, node.File, ca.File}).load(); err == nil {
+			t.Errorf("a chain is taken with line %d behind the next", at)
+		}
 	}
 }

@@ -2,6 +2,7 @@ package auth
 
 import (
 	"os"
+	"slices"
 	"testing"
 
 	"driftlog/internal/auth/localca"
@@ -24,5 +25,12 @@ func TestCertificatesMayBeginWithAByteOrderMark(t *testing.T) {
 	}
 	if _, err := LoadCertificates(CertificateFiles{node.File, node.File, ca.File}); err != nil {
 		t.Error(err)
+	}
+
+	first, _ := os.ReadFile(node.File)
+	second, _ := os.ReadFile(ca.File)
+	os.WriteFile(node.File, slices.Concat(first, second), 0o600)
+	if config, err := (CertificateFiles{node.File, node.File, ca.File}).load(); err != nil || len(config.Certificates[0].Certificate) != 2 {
+		t.Errorf("two such files, joined, are not read as a chain of two: %v", err)
 	}
 }

@@ -4,7 +4,6 @@ package textio
 
 import (
 	"bytes"
-	"crypto/tls"
 	"io"
 	"os"
 
@@ -39,17 +38,4 @@ func ReadFile(name string) ([]byte, error) {
 	}
 	defer file.Close()
 	return io.ReadAll(NewReader(file))
-}
-
-// LoadKeyPair reads a certificate and its key from PEM files, which may be the same file.
-func LoadKeyPair(certFile, keyFile string) (tls.Certificate, error) {
-	cert, err := ReadPEM(certFile)
-	if err != nil {
-		return tls.Certificate{}, err
-	}
-	key, err := ReadFile(keyFile)
-	if err != nil {
-		return tls.Certificate{}, err
-	}
-	return tls.X509KeyPair(cert, key)
 }
