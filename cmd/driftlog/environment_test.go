@@ -73,6 +73,19 @@ func TestAVariableReplacesNoSuperUserBesideAnotherSetting(t *testing.T) {
 	}
 }
 
+func TestAVariableOpensNoWayInBesideAnotherSetting(t *testing.T) {
+	for _, variable := range []string{"DRIFTLOG_REQUIRE_TLS=false", "DRIFTLOG_LOGINS=password,certificate", "DRIFTLOG_EXACT_SUBJECTS=false"} {
+		t.Run(variable, func(t *testing.T) {
+			dir := t.TempDir()
+			before, _ := inBucket(t, dir, "security set --logins password --require-tls --super-users admin --json")
+			_, err := inBucket(t, dir, variable+" security set --super-users admin")
+			if after, _ := inBucket(t, dir, "security show --json"); err == nil || after != before {
+				t.Errorf("it gave %v, and left %s", err, after)
+			}
+		})
+	}
+}
+
 func TestAnEmptyOrAmbiguousValueIsRefusedWhereverItCameFrom(t *testing.T) {
 	for line, want := range map[string]string{
 		"DRIFTLOG_TOPIC= acl remove alice":                        "DRIFTLOG_TOPIC is empty",

@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
 	"driftlog/internal/auth"
 	"driftlog/internal/format"
@@ -68,21 +69,15 @@ func securitySetCommand(f *clusterSecurityFlags) *cobra.Command {
 		if slices.ContainsFunc(*logins, func(way string) bool { return way != "password" && way != "certificate" }) {
 			return errors.New("--logins takes password, certificate or both")
 		}
-		// A node's environment may name the super users of long ago.
-		typed := func(name string) bool { return cli.OnCommandLine(flags, name) }
-		byTheWay := !typed("super-users") && (typed("logins") || typed("require-tls") || typed("exact-subjects"))
 		return f.edit(cmd.Context(), toBegin, func(s *format.Security) error {
+			was := *s
 			if flags.Changed("exact-subjects") {
 				s.ExactSubjects = *exactSubjects
 			} else if !s.Authenticates() && len(s.SuperUsers) == 0 {
 				s.ExactSubjects = true
 			}
 			if flags.Changed("super-users") {
-				named := auth.Principals(splitSuperUsers(*superUsers))
-				if byTheWay && len(s.SuperUsers) > 0 && !slices.Equal(named, s.SuperUsers) {
-					return errors.New("DRIFTLOG_SUPER_USERS would replace the cluster's super users as well: unset it, or pass --super-users")
-				}
-				s.SuperUsers = named
+				s.SuperUsers = auth.Principals(splitSuperUsers(*superUsers))
 			}
 			if flags.Changed("logins") {
 				s.Passwords, s.Certificates = slices.Contains(*logins, "password"), slices.Contains(*logins, "certificate")
@@ -93,10 +88,34 @@ func securitySetCommand(f *clusterSecurityFlags) *cobra.Command {
 			if !s.Authenticates() {
 				return errors.New(`the cluster would not require authentication: pass --logins, or use "driftlog security off"`)
 			}
-			return nil
+			return checkByTheWay(flags, was, *s)
 		})
 	}
 	return cmd
+}
+
+// checkByTheWay refuses to let anyone in by a variable, in a command that is about another setting. An environment may be from long ago.
+func checkByTheWay(flags *pflag.FlagSet, was, is format.Security) (err error) {
+	aboutAnother := false
+	for _, setting := range []struct {
+		flag, effect string
+		opens        bool
+	}{
+		{"super-users", "DRIFTLOG_SUPER_USERS would replace the cluster's super users", len(was.SuperUsers) > 0 && !slices.Equal(is.SuperUsers, was.SuperUsers)},
+		{"logins", "DRIFTLOG_LOGINS would add a way to log in", was.Authenticates() && (is.Passwords && !was.Passwords || is.Certificates && !was.Certificates)},
+		{"require-tls", "DRIFTLOG_REQUIRE_TLS would let nodes serve without TLS", was.TLS && !is.TLS},
+		{"exact-subjects", "DRIFTLOG_EXACT_SUBJECTS would let subjects share their rights", was.ExactSubjects && !is.ExactSubjects},
+	} {
+		if cli.OnCommandLine(flags, setting.flag) {
+			aboutAnother = true
+		} else if setting.opens {
+			err = fmt.Errorf("%s as well: unset it, or pass --%s", setting.effect, setting.flag)
+		}
+	}
+	if !aboutAnother {
+		return nil
+	}
+	return err
 }
 
 // edit changes the cluster's security, unless change is nil, and prints what holds then.
