@@ -9,24 +9,29 @@ import (
 	"driftlog/internal/log/lane"
 	"driftlog/internal/log/laneio"
 	"driftlog/internal/pause"
+	"driftlog/internal/serve/replica"
 )
 
 // A committed event never changes, but it can be deleted: by DeleteRecords, by retention, with its topic, or by a tombstone.
 // A node that has been paused or cut off may not have heard. So events are served only from a log that is known to have been
 // current since the node last woke and, if the topic is compacted, more recently than a tombstone could have been cleaned.
+// While the store is silent that proof may be only a few seconds old, since others may have taken the lane without a word.
 // A log that is in use has that proof anyway, from its commits or its feed.
 
 // limitAges sets each read's [lane.Read.MaxAge].
 func (rt *Router) limitAges(reads []lane.Read, now, wokeAt time.Time) {
-	awake := lane.Never
+	limit := lane.Never
 	if !wokeAt.IsZero() {
-		awake = max(now.Sub(wokeAt), time.Nanosecond)
+		limit = max(now.Sub(wokeAt), time.Nanosecond)
+	}
+	if rt.View().Fitness.Silent {
+		limit = min(limit, replica.DeletionAge)
 	}
 	for i := range reads {
 		if r := &reads[i]; i > 0 && r.Partition.Topic == reads[i-1].Partition.Topic {
 			r.MaxAge = reads[i-1].MaxAge
 		} else {
-			r.MaxAge = min(awake, rt.safeFromCleaning(r.Partition.Topic))
+			r.MaxAge = min(limit, rt.safeFromCleaning(r.Partition.Topic))
 		}
 	}
 }

@@ -9,7 +9,6 @@ import (
 	"driftlog/internal/log/lane"
 	"driftlog/internal/store"
 	"driftlog/internal/store/driver"
-	"driftlog/test/known"
 )
 
 // commitTo puts a lane's next segment in the store.
@@ -46,7 +45,7 @@ func TestAReleaseGivesNoEventThatTheAdoptingLaneHasDeleted(t *testing.T) {
 			t.Errorf("with nothing known of the destination, a read gets %+v", read)
 		}
 		s.now += 2 * patience
-		if read := readAfterLooksAt(); read.Cold() == read.HasMaxAge() {
+		if read := readAfterLooksAt(); read.Cold() {
 			t.Errorf("with no answer about the destination, a read gets %+v", read)
 		}
 		if read := readAfterLooksAt(1); !read.Cold() {
@@ -73,6 +72,6 @@ func TestAReplicaThatTheStoreDoesNotAnswerGivesNoEventThatMayBeDeleted(t *testin
 		t.Fatal("it serves events before it has tried the store")
 	}
 	if s.now += 2 * patience; len(s.read(0, 0).Batches) > 0 {
-		known.Shows(t, "deleted-events-served", "it serves events that it last heard of %v ago", s.now)
+		t.Errorf("it serves events that it last heard of %v ago", s.now)
 	}
 }

@@ -70,9 +70,9 @@ func (s *Set) Read(id format.LaneID, reads []lane.Read, maxBytes int, atLeastOne
 }
 
 // withholdOutdated takes back the events of a log that is unfinished, or older than the read allows, and returns their size. The read is then Loading.
-// Any read waits for a log that is older than deletionAge, as long as the store is mending that.
+// No read allows more than DeletionAge. It is refused if the store is not mending that.
 func withholdOutdated(read *lane.Read, age time.Duration, unfinished, stuck bool) (bytes int) {
-	tooOld := unfinished || age > deletionAge && !stuck || read.HasMaxAge() && age > max(MaxAge, read.MaxAge)
+	tooOld := unfinished || age > DeletionAge || read.HasMaxAge() && age > max(MaxAge, read.MaxAge)
 	if !tooOld || read.Err != nil || read.Offset >= read.Limit() {
 		return 0
 	}
@@ -114,7 +114,7 @@ func (s *Set) ReadUnowned(read *lane.Read, first format.LaneID, maxBytes int, at
 	s.ReadTraced(read, from, maxBytes, atLeastOne)
 	if !unowned && read.Bytes == 0 && !read.Loading && !read.Cold() {
 		read.Err = lane.ErrNotOwner // waiting for more is done at the owner
-	} else if !unowned && !read.Loading && s.Age(from) > deletionAge {
+	} else if !unowned && !read.Loading && s.Age(from) > DeletionAge {
 		read.Withhold(lane.ErrNotOwner) // which knows what has been deleted
 	}
 	return from

@@ -22,8 +22,8 @@ const (
 	lateAge = MaxAge / 2
 	// patience is how long readers wait for the store before they are told to try another node.
 	patience = time.Second
-	// deletionAge is for how long after DeleteRecords a replica may serve the events.
-	deletionAge = 3 * patience
+	// DeletionAge is for how long after DeleteRecords a node may serve the events.
+	DeletionAge = 3 * patience
 )
 
 // A Replica is what a node has of one lane. Times are readings of its [Shell]'s clock.

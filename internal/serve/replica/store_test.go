@@ -419,7 +419,7 @@ func TestAReplicaGivesNoEventsWhileItIsOlderThanTheReadAllows(t *testing.T) {
 			}
 		}
 	}
-	s.now = deletionAge
+	s.now = DeletionAge
 	want(lane.Never, true)
 	want(time.Minute, true)
 	want(time.Second, false)
