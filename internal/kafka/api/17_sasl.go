@@ -34,6 +34,9 @@ type login struct {
 
 // screenStranger decides whether to read a frame from a connection that has no session.
 func (c *conn) screenStranger(key kmsg.Key, frameBytes int) error {
+	if c.server.nodes.HasLedAway() {
+		return errors.New("this node has lost the store and its peers, and so cannot know who has been shut out")
+	}
 	if secured := c.TLS(); secured != nil && !c.login.begun {
 		if session := c.server.config.Guard.ByCertificate(secured, c.Host()); session != nil {
 			c.caller.Store(session)

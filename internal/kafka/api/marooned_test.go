@@ -133,3 +133,26 @@ func TestANodeThatFreezesJustAsAnOutageBeginsIsNotListed(t *testing.T) {
 		}
 	})
 }
+
+// The others may have deleted the user meanwhile.
+func TestANodeThatHasLostTheStoreAndItsPeersLeadsItsClientsAwayAndThenTakesNoLogin(t *testing.T) {
+	peers := []wire.Broker{otherBroker, {ID: 3}}
+	for _, left := range [][]wire.Broker{nil, peers} {
+		guarded(t, func(t *testing.T, s *testServer) {
+			s.fake.change(func() { s.fake.idle = peers })
+			time.Sleep(time.Second)
+			s.fake.change(func() { s.fake.idle, s.fake.storeless = left, true })
+			time.Sleep(15 * time.Second)
+			if listed := ask[*kmsg.MetadataResponse](s.loginAs("root"), &kmsg.MetadataRequest{Version: 12}).Brokers; len(listed) != 1+len(peers) {
+				t.Errorf("before it is in doubt, it lists %v", listed)
+			}
+			if s.fake.inDoubt.Store(true); left == nil {
+				c := s.dial()
+				c.Write(c.frame(&kmsg.SASLHandshakeRequest{Version: 1, Mechanism: "PLAIN"})) // which it need not read to the end
+				c.expectClosed()
+				s.fake.inDoubt.Store(false)
+			}
+			s.loginAs("root")
+		})
+	}
+}

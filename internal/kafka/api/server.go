@@ -144,7 +144,7 @@ func NewServer(backend Backend, config Config) *Server {
 	s.clients = compat.NewRegistry(s.transport.TimeOf(0), config.OldestGreeters, newWorkaroundLog(config.Logger, config.Metrics))
 	s.nodes = steer.NewTracker(backend.Cluster)
 	s.steering = &steer.Direct{
-		Cluster: backend.Cluster, Tracker: s.nodes, Clients: s.clients, Wide: config.Wide,
+		Cluster: backend.Cluster, Tracker: s.nodes, Clients: s.clients, Wide: config.Wide, Authenticates: config.Guard != nil,
 		HealthyBootstrap: config.HealthyBootstrap, BootstrapHost: config.BootstrapHost, BootstrapPort: config.BootstrapPort,
 		WokeAt: config.Pauses.WokeAt, Crowded: func() bool { return s.Crowding() > 0 }, Jitter: rand.N[time.Duration],
 	}

@@ -16,6 +16,8 @@ type Direct struct {
 	Wide *WideClients
 	// HealthyBootstrap says that clients' seeds lead only to nodes that answer.
 	HealthyBootstrap bool
+	// Authenticates says that clients must log in.
+	Authenticates bool
 	// BootstrapHost and BootstrapPort, if set, lead to any node and outlive them all.
 	BootstrapHost string
 	BootstrapPort int32

@@ -37,7 +37,19 @@ func (r *nodeSnapshot) keepCompany(last *nodeSnapshot, nodes Nodes) {
 	if len(lost) < len(nodes.Brokers) {
 		lost = slices.DeleteFunc(lost, func(b wire.Broker) bool { return r.at-r.silentSince < r.patienceWith(b) })
 	}
-	r.elsewhere = lost
+	if r.elsewhere = lost; len(lost) > 0 {
+		r.elsewhereSince = cmp.Or(last.elsewhereSince, r.at)
+	}
+}
+
+// leadTime is for clients that get no service to have asked for Metadata again. franz-go does so every 5 s.
+const leadTime = 10 * time.Second
+
+// HasLedAway reports whether the node is marooned, and has listed the lost brokers for long enough that its clients can do without it.
+// A node that authenticates then takes no logins. So it begins to list them before it is in doubt.
+func (k *Tracker) HasLedAway() bool {
+	r := k.current.Load()
+	return len(r.elsewhere) > 0 && r.at-r.elsewhereSince >= leadTime && k.routes.InDoubt()
 }
 
 func (r *nodeSnapshot) patienceWith(lost wire.Broker) time.Duration {

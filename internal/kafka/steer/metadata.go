@@ -82,9 +82,9 @@ func (c *directConn) Metadata(q MetadataQuery, describe func(Leaders) []wire.Bro
 	if c.asksAnyBroker(len(q.Body.Topics)) {
 		add(c.keptAliases(q)...)
 	}
-	if lost := c.snapshot().elsewhere; len(lost) > 0 && c.Cluster.InDoubt() { // see marooned.go
+	if lost := c.snapshot().elsewhere; len(lost) > 0 && (c.Authenticates || c.Cluster.InDoubt()) { // see marooned.go
 		add(lost...)
-		list.Close = true
+		list.Close = list.Close || c.Cluster.InDoubt()
 	}
 	if c.Tracker.firstListed.Load() == nil {
 		c.Tracker.firstListed.CompareAndSwap(nil, new(list.Brokers))

@@ -47,8 +47,8 @@ type nodeSnapshot struct {
 	// recent are the brokers that have been listed within LingerTime.
 	recent []wire.Broker
 	// These are for marooned.go. elsewhere are the lost brokers that clients should try, and silentSince is the store's.
-	company, elsewhere []wire.Broker
-	silentSince        instant
+	company, elsewhere          []wire.Broker
+	silentSince, elsewhereSince instant
 	// othersCameAt is when the first of the other brokers came, or 0 if every client has been told of one, or there is none.
 	othersCameAt instant
 	// news is closed by the next snapshot that [nodeSnapshot.isNews]. That wakes the fetches which are waiting.
