@@ -15,6 +15,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"driftlog/internal/format"
+	"driftlog/test/known"
 )
 
 // withSubject logs in by a certificate, whose subject is written last part first. The session is the one that another node gets.
@@ -60,6 +61,14 @@ func TestASubjectWithMorePartsOrAnotherOrderGetsNoRightsOfAnother(t *testing.T) 
 				t.Errorf("%s, with exact subjects %t: want %t", subject, exact, allowed)
 			}
 		}
+	}
+}
+
+func TestInAClusterThatAnEarlierBuildSecuredASubjectInAnotherOrderGetsNoRights(t *testing.T) {
+	r := newRig(t)
+	r.apply(format.AccessChange{Security: &format.Security{Certificates: true, SuperUsers: []string{"User:CN=admin,O=Kestrel"}}})
+	if r.withSubject("CN=admin,O=Kestrel").Allows(Read, Topic("a")) && r.withSubject("O=Kestrel,CN=admin").Allows(Read, Topic("a")) {
+		known.Shows(t, "subject-order", "both are super users")
 	}
 }
 

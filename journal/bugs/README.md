@@ -216,3 +216,4 @@ T transactions, H a hang, S security, M memory, P a promise of time, and C a tes
 | [recorded-about-buckets](recorded-about-buckets.md) | Four recorded leads about buckets that need no change |
 | [newest-committed](newest-committed.md) | The greatest timestamp was not found behind an open transaction |
 | [reversed-by-a-late-add](reversed-by-a-late-add.md) | A late Add at a new coordinator lets an abort reverse a commit |
+| [decoy-salts](decoy-salts.md) | A stranger could tell which users exist |

@@ -8,4 +8,16 @@
 
 **The test.** `TestANewReplicaGivesNoEventThatWasDeletedAfterItsCheckpoint`, `TestAReleaseGivesNoEventThatTheAdoptingLaneHasDeleted` and `TestAReplicaGivesNoEventsWhileItIsOlderThanTheReadAllows` fail without it. The last two had pinned the old rule, and so had `TestAnOwnersReplicaServesOnlyWhileItIsAheadAndIsKeptSoLong`.
 
-**The cost.** The first reader at an idle replica waits for a look, and at a new one until it has reached the end. If the store does not answer within a second, a replica still serves what it has: `deleted-events-served` stays open. Refusing then too is left to try, and would stop reads in an outage.
+**The cost.** The first reader at an idle replica waits for a look, and at a new one until it has reached the end.
+
+## Nodes that the store does not answer
+
+**How it showed.** That fix let a replica serve what it had once the store had been silent for a second, and did not touch owners. In virtual time an owner was cut from the store together with one or three of its four peers.
+The rest took the lane and deleted its event, and the nodes that were cut off served it for 7.6 s more, where 5 s is promised. An owner that was cut off alone kept the promise.
+
+**The fix.** No replica serves events from a log that is over 3 s old. While the store is silent, the same holds for an owner's.
+
+**The tests.** `TestNodesThatAreCutOffServeNoEventThatTheRestHaveDeleted` and `TestAReplicaThatTheStoreDoesNotAnswerGivesNoEventThatMayBeDeleted` fail without it. `TestAReleaseGivesNoEventThatTheAdoptingLaneHasDeleted` had pinned the old rule, and now asks the same of every topic.
+
+**The cost.** Reads stop 3 s into an outage of the store, where they went on from memory for up to 17 s. They were never promised then.
+Sparing an outage in which all peers are in touch was considered. But a node that has just started, and that none of them has met, can take a lane too.

@@ -21,3 +21,8 @@ if that variable would replace the cluster's super users beside a setting from t
 **Tests.** `cmd/driftlog/environment_test.go`, and `TestOpenDropsNoPartOfAURL`.
 
 **Cost.** A shell that exports both `DRIFTLOG_STORE` and `DRIFTLOG_BROKERS` must tell `user` and `acl` which is meant.
+
+## The other settings of `security set`
+
+An independent test showed that `DRIFTLOG_REQUIRE_TLS=false` and `DRIFTLOG_LOGINS` took effect in a command that was about the super users. The check had been written for one setting.
+It now covers all four: beside a flag for another setting, no variable may let anyone in. One that tightens security still counts. `TestAVariableOpensNoWayInBesideAnotherSetting` failed in all three cases before.

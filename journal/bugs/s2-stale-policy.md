@@ -46,9 +46,10 @@ An answer for each client would not mend that, and whoever has an old password c
 
 To a node that is cut off, a user who has been deleted since and one who has not are the same bytes, so it treats both alike. To name no topics would tell a consumer of a pattern that its topics are gone.
 
-**Built, and not yet merged.** Only a node that has lost its peers as well as the store refuses logins, and only once it has listed the lost brokers for 10 s. A plain outage stays as it is.
-In one run on two nodes, a login 20 s after the cut was refused, and all 27 clients of Java, librdkafka and franz-go were being served elsewhere 31 s after it. The other clients and the fault runs have not been tried.
+## A node that has lost its peers too
 
-## A fix that is not yet in use
+Such a node refuses logins, once it is in doubt and has listed the lost brokers for 10 s. A plain outage stays as it is, for the reasons above, and so does a majority until [it lists the others](h18-marooned.md).
+In one run on two nodes, a login 20 s after the cut was refused, and all 27 clients of Java, librdkafka and franz-go were being served elsewhere 31 s after it.
+`TestANodeThatHasLostTheStoreAndItsPeersLeadsItsClientsAwayAndThenTakesNoLogin` shows it.
 
-Commit c8f13d3d refuses logins at a node that has lost the store and its peers. In one run it refused the deleted user, and all 27 clients were served. Other clients and the fault runs have not tried it, so it is only in the history.
+**The cost.** A new client whose only bootstrap address is that node learns of no other. A node that authenticates lists lost peers as soon as it gives up its work.

@@ -19,3 +19,15 @@ A cluster that this build secures first has that from the start. In an older one
 
 **The cost.** The catalog has a new hint (tag 9). A checkpoint that an earlier build writes drops it. A deputy sends a certificate's other names after its host, where an owner of an earlier build then matches no ACL by host.
 A certificate with two common names loses the rights of the name that it passed for. A stored grant to a range, or to an address in another spelling, now takes effect.
+
+## Why an older cluster still shares rights
+
+That is `subject-order`. The stored grant `CN=admin,O=Kestrel` may have been meant for a certificate in either order: the bucket is the same in both cases, and so is each certificate's handshake. So a node that lets in the rightful one in both lets in the other too.
+
+| option | why not |
+|---|---|
+| Migrate each grant to one order | It locks out the rightful certificate wherever the guess is wrong, and leaves the grant to the other. |
+| Give the grant to the first certificate that uses it | The wrong one may come first, and would then lock out the right one. |
+| Do not start until the operator has chosen | It stops every such cluster's next restart, though few CAs have signed the same parts twice. A checkpoint from 7108f58 also drops the choice, in the middle of an upgrade. |
+
+None was built. The last would close it, at the price of the promise that a bucket opens in every later release.
