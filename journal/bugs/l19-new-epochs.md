@@ -1,6 +1,8 @@
 # L19: a batch that is sent again in a new epoch is stored twice
 
-**How it shows.** After a delivery timeout, Java and librdkafka begin a new epoch, and send their other unanswered batches again from sequence 0. Those that had been stored are stored twice. Kafka does the same. franz-go got there by using a sequence again, which [is prevented](l1-false-acks.md).
+**This bug is [fixed by a refusal](#the-fix),** but for [a narrow case](#what-is-left). An independent check of the promises found it, and counted over 6,200 copies in each run on a bad store.
+
+**How it showed.** After a delivery timeout, Java and librdkafka begin a new epoch, and send their other unanswered batches again from sequence 0. Those that had been stored are stored twice. Kafka does the same. franz-go got there by using a sequence again, which [is prevented](l1-false-acks.md).
 
 **What the clients do.** We read the sources of librdkafka 2.15 and of Java's producer. Neither asks a broker for the new epoch, so no server can refuse it or learn its reason.
 
@@ -28,4 +30,51 @@ To acknowledge it at E's offset puts the new event before F, which was acknowled
 But an owner cannot know the first half. The ack is sent by the client's node, after the commit, and a node that freezes or dies cannot say whether it did. Each node would have to store that it is about to send an ack, which adds a write to every append,
 and would still be in doubt of the last ones before it failed. That leaves a producer that is alone in its partition, with nodes that never fail, and only if its client builds the same batch again. We did not build it.
 
-**Test.** `TestABatchThatIsSentAgainInANewEpochIsStoredOnce` is expected to fail, as `new-epoch-duplicates`.
+## The fix
+
+The proof shows that a copy may not be acknowledged. We had wrongly concluded that it must be stored. A refusal that claims nothing is true in both histories, and a client that fails a stored event does just what its timeouts already do.
+
+So the first batch of a producer's new epoch waits while the owner compares its first event with that producer's stored ones, by key, value, headers and timestamp ([resent.go](../../internal/log/producers/resent.go)).
+The first event is enough, since stored events come before the others, however the batches are cut. A match fails the batch. Java and librdkafka then begin yet another epoch with their next event, and so on until one is new.
+A refusal changes no state, and the comparison reads the log, so it holds at any later owner and changes no format.
+
+The entry says where the last five batches are. The index by time spares the read of any that is older than the event, so a new event usually costs no get. The owner goes further back only if all five were begun no earlier than the event.
+
+| option | |
+|---|---|
+| Acknowledge a match at its old offset. | It could lose a truly identical event. A batch that is cut anew has no one offset. |
+| REQUEST_TIMED_OUT | Not built. The copy would hold up its partition until it expired, for ever with no timeout. The events behind it would be sent just before their own deadlines, and be the next copies. |
+| OUT_OF_ORDER_SEQUENCE_NUMBER | By the clients' sources, it ends librdkafka, and Java and franz-go send the same batch in one epoch after another. |
+| UNKNOWN_SERVER_ERROR | **Chosen.** Every client fails the batch and goes on. It is the one final code that does not say "not stored", and librdkafka keeps the status "possibly persisted" that a copy already has. |
+| Compare digests of whole batches | They need no read, but miss batches that are cut anew. They leave timestamps out, so a producer that repeats one value would be refused for good. They are used only for batches that have left the log. |
+
+Transactions are not compared: the coordinator raises their epochs, and what they send again was aborted. Sarama 1.62 retries a batch in the epoch that it first had, so by its source it makes no copies. franz-go makes them only after OUT_OF_ORDER_SEQUENCE_NUMBER, and keeps their timestamps.
+
+If the batches have been deleted or cleaned, and the last was stored within 15 minutes, the owner refuses an event that was made before that. It must also be in a batch with a known digest, or have been made in the 15 minutes before.
+
+These are single runs of the independent check, of 135 s on four cores. Its impatient producers have a delivery timeout of 5 s.
+
+| the store | producers | copies before | now | failed events before | now | of those, refused |
+|---|---|--:|--:|--:|--:|--:|
+| slow, ambiguous, then throttled | 12 Java and 12 librdkafka, 32,154 events | 7,068 | 0 | 7,015 | 7,584 | 676 |
+| throttled ten times | 60 librdkafka, 80,541 events | 25,694 | 0 | 17,205 | 20,630 | 3,495 |
+
+No producer ended, before or after, and no patient one had an error.
+
+**The cost.**
+
+- A producer that has given up on an event fails 8 to 20% more of them. Those are the copies, and any new events that share their batches.
+- A new event that begins an epoch is refused if it has the bytes and the millisecond of a recent one. A producer that sends only one event, with one fixed timestamp, must be replaced once it has given up.
+- A new epoch waits for its predecessor's batches to be committed, and for up to five gets. It gets a timeout while those cannot be read.
+
+**The tests** are in `resent_test.go`, first `TestABatchThatIsSentAgainInANewEpochIsStoredOnce`. `TestAProducerThatGivesUpOnSomeEventsStoresNoOtherTwiceOrOutOfOrder` has the real clients.
+
+## What is left
+
+`new-epoch-duplicates` now takes timestamps that the application has set, or a wrong clock, and one of these:
+
+- The original has been deleted or cleaned, and the copy's batch is cut anew, or is dated ahead, or comes 15 minutes later. `TestADeletedEventWithAnOldTimestampIsNotStoredAgainInABatchThatIsCutAnew` shows the first. The last needs no odd timestamp, but a delivery timeout of that length.
+- Five later batches have been stored, and timestamps do not rise, so that the search ends too soon.
+
+To refuse every epoch that cannot be compared would close both. It would also stop, for good, any producer that has once given up, in each partition where its events have expired. A range of timestamps in each entry would narrow the first, for 16 more bytes in 80, and is left to try.
+A client that has used up its 32,767 epochs takes a new id, and its copies are not recognised then.

@@ -208,6 +208,12 @@ var lossMutants = []mutant{
 		caughtBy: "TestAPingDoesNotLetALateBatchPassForANewOne",
 	},
 	{
+		name: "L19: store a batch again in a new epoch", file: "log/lane/resent.go",
+		text:     "case r.Comparison.Resent:",
+		with:     "case false:",
+		caughtBy: "TestABatchThatIsSentAgainInANewEpochIsStoredOnce",
+	},
+	{
 		name: "T7: apply a transaction's offset over a later commit", file: "coordinator/group/commits.go",
 		text:     "g.supersede(commit.Partition, len(g.pending[commit.Partition]))",
 		with:     "",

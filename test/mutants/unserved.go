@@ -3,9 +3,9 @@ package mutants
 // These take an object that the store does not serve for one that is not there. See journal/failed-reads.md.
 var unservedMutants = []mutant{
 	{
-		name: "unserved: take a failed get of a spill for damage", file: "log/producers/recall.go", likeliest: "./internal/log/lane",
-		text:     "case errors.Is(err, format.ErrDamaged):",
-		with:     "case errors.Is(err, format.ErrDamaged) || errors.Is(err, store.ErrGivenUp):",
+		name: "unserved: take a failed get of a spill for an empty one", file: "log/producers/recall.go", likeliest: "./internal/log/lane",
+		text:     "r.Unserved = err\n\t\treturn true",
+		with:     "return false",
 		caughtBy: "TestNoBatchIsJudgedByALogThatLacksWhatAnUnservedSpillHas",
 	},
 	{
@@ -26,8 +26,8 @@ var unservedMutants = []mutant{
 var outdatedMutants = []mutant{
 	{
 		name: "unserved: let a cleaned log stand in for a lost spill", file: "log/producers/search.go", likeliest: "./internal/log/lane",
-		text:     "log.Root.CleanTo() > 0",
-		with:     "log.Root.CleanTo() < 0",
+		text:     "log.firstAsSent() > 0",
+		with:     "log.firstAsSent() < 0",
 		caughtBy: "TestACleanedLogStandsInForALostSpillOnlyIfItHasTheProducersLastBatch",
 	},
 	{

@@ -29,6 +29,8 @@ const (
 	notThisTime belief = "not stored by this attempt"
 	// It may give the batch up, and its sequence to the next.
 	notSoFar belief = "not stored by any attempt so far"
+	// It fails the batch, with an error that says nothing of its fate, and goes on.
+	unknowable belief = "perhaps stored, and not to be sent again"
 	// It fails the batch or itself, or sends the events again in a new epoch.
 	never belief = "never stored"
 )
@@ -41,6 +43,8 @@ func beliefOf(client [2]string, code int16) belief {
 		return stored
 	case err == kerr.RequestTimedOut:
 		return perhaps
+	case err == kerr.UnknownServerError:
+		return unknowable
 	case err != kerr.NotLeaderForPartition:
 		return never
 	case client == forgetfulFranzGo:
@@ -71,6 +75,7 @@ func TestEveryAnswerToAnAppendClaimsOnlyWhatIsKnown(t *testing.T) {
 	known := map[error]belief{
 		nil:                      stored,
 		lane.ErrDuplicate:        perhaps,
+		lane.ErrResent:           unknowable,
 		lane.ErrNotOwner:         notThisTime,
 		lane.ErrOvertaking:       notThisTime,
 		lane.ErrMidstream:        notThisTime,

@@ -45,6 +45,7 @@ var partitionCodes = []ErrorCode{
 	{lane.ErrOutOfRange, kerr.OffsetOutOfRange},
 	{lane.ErrOutOfOrder, kerr.OutOfOrderSequenceNumber},
 	{lane.ErrDuplicate, kerr.RequestTimedOut}, // clients would take DUPLICATE_SEQUENCE_NUMBER for success
+	{lane.ErrResent, kerr.UnknownServerError}, // the one final error that does not say "not stored"
 	{lane.ErrTooLate, kerr.InvalidRecord},
 	{lane.ErrOldProducerEpoch, kerr.InvalidProducerEpoch},
 	{lane.ErrPlainInPart, kerr.InvalidTxnState},

@@ -116,3 +116,8 @@ func (o *Owner) Undecided() (since time.Duration, bytes int64) {
 	}
 	return o.probingSince, 0
 }
+
+// Clock is the lane's own clock, and all the time since its last segment was put.
+func (p *pace) Clock(now time.Duration) time.Duration {
+	return time.Duration(p.clockMillis)*time.Millisecond + now - p.lastPut
+}

@@ -29,7 +29,7 @@ func (c *Chores) searchLog(ctx context.Context, r *producers.Recall) {
 		err = chain.ErrNotOwner
 		c.inspect(func(s *fold.State) {
 			if p := s.Partition(r.Partition); p != nil {
-				log, err = producers.Log{Start: p.Start, Root: s.History().Root(r.Partition), Index: c.host.Index, Runs: p.Runs, Read: c.readRuns}, nil
+				log, err = producers.Log{Now: c.client.Time(), Start: p.Start, Root: s.History().Root(r.Partition), Index: c.host.Index, Runs: p.Runs, Read: c.readRuns}, nil
 			}
 		})
 		return log, err

@@ -220,6 +220,9 @@ func (o *Owner) admit(c *cursor, a *Append) bool {
 		if o.inquire(a) {
 			return false
 		}
+		if last != nil && last.Epoch < sequence.Epoch && a.mayBeResent() && !o.beginsAfresh(c, a, last, spill) {
+			return false
+		}
 		if last != nil && !isAhead && (!inTable || last.Offset < c.spilling) {
 			o.carry(a, *last)
 		}

@@ -43,7 +43,10 @@ func (p producerOf) compare(q producerOf) int {
 func (o *Owner) recall(c *cursor, a *Append, spill format.SpillRef, before int64) *producers.Recall {
 	r := &producers.Recall{Partition: a.Partition, Batch: producers.NameOf(a.Batch, a.Digest), Spill: spill, Before: before, LeaderEpoch: o.leaderEpochOf(a.Partition)}
 	r.Finding, r.Offset = c.findingOf(r.Batch)
-	r.RetriesLate, r.Transactional = a.RetriesLate || a.NoNewStart, a.TransactionalID != ""
+	r.RetriesLate, r.OpensPart = a.RetriesLate || a.NoNewStart, a.TransactionalID != "" && o.parts.open[a.producer()] == nil
+	if a.mayBeResent() {
+		r.Comparison = producers.Compare(a.Batch)
+	}
 	o.recalling[a.producer()] = &recalling{Recall: r, waiting: []*Append{a}, askedAt: o.now}
 	o.recalls = append(o.recalls, r)
 	return r

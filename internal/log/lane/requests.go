@@ -50,6 +50,8 @@ var (
 	// ErrDuplicate says that a batch's sequence has been used, and that nothing is left to compare it with. That
 	// is no proof that it was stored, since any writer can use a producer's id. So its client is left in doubt.
 	ErrDuplicate = errors.New("the batch may have been stored, and deleted since")
+	// ErrResent refuses the first batch of an epoch, if it begins with an event that seems to be stored. Its client is to give it up, and cannot say whether it is.
+	ErrResent = errors.New("these events may be stored already: the producer gave up on another event, and then sent them again in a new epoch")
 	// ErrTooLate refuses a batch from before the one that a partition accepted as its producer's first.
 	ErrTooLate = errors.New("later batches of this producer were stored first")
 	// ErrOldProducerEpoch refuses a batch from an epoch that its producer has left.

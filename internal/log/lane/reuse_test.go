@@ -42,9 +42,7 @@ func TestWhatFollowsASequenceThatWasUsedAgainIsNotStored(t *testing.T) {
 	s.wantError(other, ErrOutOfOrder)
 	s.wantError(behind, ErrOvertaking)
 
-	again := owner.send(7, 1, 0, 1)
-	owner.flush()
-	s.wantOffset(again, 1)
+	s.wantOffset(owner.finish(owner.sendAs(Append{Batch: timed(1, header(7, 1, 0, 1)), Digest: otherEvents})), 1)
 }
 
 func TestAProducerGoesOnAfterALateBatchThatItHadGivenUp(t *testing.T) {

@@ -7,13 +7,14 @@ import (
 )
 
 // retryAfterFallingTimestamps repeats each of ten batches with LogAppendTime, and counts the refusals. Another producer has some segments between them.
-func retryAfterFallingTimestamps(t *testing.T, segmentsBetween int32) (refused int) {
+// Their timestamps fall from 100.
+func retryAfterFallingTimestamps(t *testing.T, segmentsBetween int32, clockMillis int64) (refused int) {
 	s := newStage(t)
 	owner := s.found()
 	send := func(sequence int) *sent {
 		b := timed(uint64(100-sequence), header(7, 0, int32(sequence), 1))
 		b.AskForAppendTime()
-		return owner.finish(owner.sendAs(Append{Batch: b}))
+		return owner.finish(owner.sendAs(Append{Batch: b, ClockMillis: clockMillis}))
 	}
 	offsets := []int64{send(0).Offset}
 	for sequence := range segmentsBetween {
@@ -32,7 +33,16 @@ func retryAfterFallingTimestamps(t *testing.T, segmentsBetween int32) (refused i
 }
 
 func TestAnOldRetryGetsItsOffsetUnderLogAppendTimeThoughTimestampsFall(t *testing.T) {
-	if refused := retryAfterFallingTimestamps(t, 45); refused > 0 {
+	if refused := retryAfterFallingTimestamps(t, 1800, 100); refused > 0 {
+		t.Errorf("%d retries from far back are refused", refused)
+	}
+	if refused := retryAfterFallingTimestamps(t, 45, 1); refused > 0 {
+		t.Errorf("%d retries that are dated ahead are refused", refused)
+	}
+}
+
+func TestAnOldRetryFromFarBackGetsItsOffsetThoughItIsDatedAhead(t *testing.T) {
+	if refused := retryAfterFallingTimestamps(t, 1800, 1); refused > 0 {
 		known.Shows(t, "old-retry-append-time", "%d retries are refused", refused)
 	}
 }

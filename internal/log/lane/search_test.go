@@ -52,6 +52,33 @@ func TestANewBatchIsRefusedIfAnOlderOneHasItsSequence(t *testing.T) {
 	s.wantError(owner.finish(owner.sendAs(Append{Batch: timed(1, header(7, 0, 1, 1)), Digest: otherEvents, RetriesLate: true})), ErrOutOfOrder)
 }
 
+// An append does not say which user has sent it, and nothing records who was given an id.
+func TestAnotherWriterCannotUseUpAProducersSequence(t *testing.T) {
+	s := newStage(t)
+	owner := s.found()
+	owner.commit(0)
+	owner.finish(owner.sendAs(Append{Batch: header(7, 0, 1, 1), Digest: otherEvents}))
+	if own := owner.finish(owner.event(1)); own.Err == ErrOutOfOrder {
+		known.Shows(t, "foreign-producer-id", "its next batch got %v", own.Err)
+	} else {
+		s.wantOffset(own, 1)
+	}
+}
+
+func TestALateRetryOfJavasGetsItsOffsetThoughTheOriginalIsDeleted(t *testing.T) {
+	s := newStage(t)
+	owner := s.found()
+	for sequence := range int32(2 * format.RetryWindow) {
+		owner.commit(sequence)
+	}
+	s.must(owner.keep(cuts["trimmed"](1)))
+	if retry := owner.finish(owner.retryLate(0)); retry.Err == ErrDuplicate {
+		known.Shows(t, "java-retry-of-deleted-batch", "it is told to retry, and always will be")
+	} else {
+		s.wantOffset(retry, 0)
+	}
+}
+
 func TestABatchWithNothingToCompareItWithIsNotAcknowledged(t *testing.T) {
 	s := newStage(t)
 	owner := s.foundAt(format.Oldest) // whose entries have no digests
@@ -97,31 +124,6 @@ func TestALateRetryOfLibrdkafkasIsFoundThoughLaterBatchesHaveOlderTimestamps(t *
 	}
 	s.wantOffset(send(1, true), batches+1)
 	s.wantOffset(send(0, false), batches)
-}
-
-// The owner cannot tell this from a producer that heard its ack, and then had the same event again: see journal/bugs/l19-new-epochs.md.
-func TestABatchThatIsSentAgainInANewEpochIsStoredOnce(t *testing.T) {
-	s := newStage(t)
-	owner := s.found()
-	owner.commit(0)
-	if again := owner.finish(owner.send(7, 1, 0, 1)); again.Err == nil && again.Offset == 1 {
-		known.Shows(t, "new-epoch-duplicates", "the batch is at offsets 0 and 1")
-	} else {
-		s.wantOffset(again, 0)
-	}
-}
-
-// B and C are stored, and the client has heard only of C when it begins a new epoch.
-func TestABatchThatIsSentAgainInANewEpochIsNotAcknowledgedBehindALaterOne(t *testing.T) {
-	s := newStage(t)
-	owner := s.found()
-	s.wantOffset(owner.commit(0), 0)
-	s.wantOffset(owner.finish(owner.send(7, 0, 1, 2)), 1)
-	if again := owner.finish(owner.send(7, 1, 0, 1)); again.Err == nil && again.Offset == 3 {
-		known.Shows(t, "hasty-order", "B is acknowledged at offset 3, behind C")
-	} else if again.Err == nil {
-		s.wantOffset(again, 0)
-	}
 }
 
 // KafkaJS gives an event with no key to the next partition at each attempt. The owner cannot tell this from a

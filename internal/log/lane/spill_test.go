@@ -305,7 +305,10 @@ func TestALostSpillLetsNoBatchInBehindItsFollower(t *testing.T) {
 	owner.spillAll(work, DefaultLimits.Spills)
 	s.must(s.bucket.Delete(t.Context(), s.keys(format.SpillsPrefix)))
 	s.must(owner.keep(format.Upkeep{Trims: []format.Trim{{Partition: payments, Start: 1}}}))
-	s.wantError(owner.finish(owner.retryLate(0)), ErrDuplicate)
+	retry := owner.finish(owner.retryLate(0))
+	if s.wantError(retry, ErrUnrecalled); !retry.InDoubt {
+		t.Error("a stored batch is denied")
+	}
 	s.wantOffset(owner.finish(owner.event(1)), 1)
 }
 

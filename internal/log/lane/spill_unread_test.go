@@ -115,13 +115,15 @@ func TestAnIdleProducerGoesOnThoughItsSpillIsUnserved(t *testing.T) {
 func TestARetryOfAnExpiredBatchIsNotStoredAgainThoughItsSpillIsLost(t *testing.T) {
 	s := newStage(t)
 	owner := s.spilledAfter(3)
-	s.must(owner.keep(cuts["trimmed"](3)))
+	s.must(owner.keep(cuts["trimmed"](103)))
 	s.must(s.bucket.Delete(t.Context(), s.keys(format.SpillsPrefix)))
-	if retry := owner.finish(owner.repeat(0)); retry.Err == nil && retry.Offset == 103 {
-		known.Shows(t, "lost-spill", "the batch at offset 0 was stored again at %d", retry.Offset)
-	} else if retry.Err == nil {
-		s.wantOffset(retry, 0)
+	for sequence := range int32(3) {
+		retry := owner.finish(owner.repeat(sequence))
+		if s.wantError(retry, ErrUnrecalled); !retry.InDoubt {
+			t.Error("a stored batch is denied")
+		}
 	}
+	s.wantOffset(owner.finish(owner.send(10, 0, 0, 1)), 103) // as a producer that has been restarted
 }
 
 // Any node sweeps a deleted topic's spills, perhaps before this owner has heard of the deletion.

@@ -18,16 +18,16 @@ import (
 )
 
 const (
-	// maxSpillsLoading and maxSearches bound the memory that a node's recalls take.
-	maxSpillsLoading, maxSearches = 16, 2
+	// maxSpillsLoading, maxSearches and maxComparisons bound the memory that a node's recalls take.
+	maxSpillsLoading, maxSearches, maxComparisons = 16, 2, 16
 	// spillSweepInterval is for the puts of zombies. A takeover, a failure or a deleted topic brings a sweep sooner.
 	spillSweepInterval = 24 * time.Hour
 )
 
 // A Recaller is the spills that a node has read lately, and its turns to read more. Its lanes share one.
 type Recaller struct {
-	client          store.Client
-	loading, search chan struct{}
+	client                     store.Client
+	loading, search, comparing chan struct{}
 
 	mu        sync.Mutex
 	spills    *simplelru.LRU[spillName, *format.Spill]
@@ -42,7 +42,7 @@ type spillName struct {
 
 func NewRecaller(client store.Client, maxBytes int64) *Recaller {
 	r := &Recaller{client: client, roomBytes: maxBytes, loading: make(chan struct{}, maxSpillsLoading), search: make(chan struct{}, maxSearches)}
-	r.queues = map[format.Partition]*searchQueue{}
+	r.queues, r.comparing = map[format.Partition]*searchQueue{}, make(chan struct{}, maxComparisons)
 	// It fails only for a count of 0, and it is bytes that bound this one.
 	r.spills, _ = simplelru.NewLRU(math.MaxInt, func(_ spillName, s *format.Spill) { r.roomBytes += int64(s.MemoryBytes()) })
 	return r

@@ -3,6 +3,7 @@ package laneio
 import (
 	"context"
 	"errors"
+	"sync"
 	"time"
 
 	"driftlog/internal/format"
@@ -69,6 +70,13 @@ func (r *Recaller) endTurn(q *searchQueue) {
 func (l *Lane) search(r *producers.Recall) {
 	defer l.recalled("log", r)
 	recaller := l.config.Recaller
+	if r.Comparison != nil {
+		r.Comparison.Open()
+	}
+	if r.Compares() {
+		l.compare(r)
+		return
+	}
 	q := recaller.join(r.Partition)
 	if q == nil {
 		r.Err = errTooManySearches
@@ -104,4 +112,29 @@ func (l *Lane) search(r *producers.Recall) {
 		return nil
 	}
 	l.chores.Search(ctx, r)
+}
+
+// compare has turns of its own, since after an outage every impatient producer needs one in each of its partitions.
+// It reads five objects at most, one at a time, unless it has to go further back. Then it takes a search's turn too.
+func (l *Lane) compare(r *producers.Recall) {
+	recaller := l.config.Recaller
+	ctx, cancel := context.WithTimeout(l.ctx, store.Patience)
+	defer cancel()
+	var held []chan struct{}
+	take := func(turns chan struct{}) error {
+		select {
+		case turns <- struct{}{}:
+			held = append(held, turns)
+			return nil
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	if r.Err = take(recaller.comparing); r.Err == nil {
+		r.Pace = sync.OnceValue(func() error { return take(recaller.search) })
+		l.chores.Search(ctx, r)
+	}
+	for _, turns := range held {
+		<-turns
+	}
 }

@@ -49,7 +49,7 @@ func (r *Recall) notInLog() error {
 // entryIn reads back from the spill's end, in ever longer strides, until it has all the batches that an entry remembers.
 // It returns nil if the partition has never had a batch of the producer.
 func (r *Recall) entryIn(ctx context.Context, log Log) (*format.Producer, error) {
-	first := max(log.Start, log.Root.CleanTo())
+	first := log.firstAsSent()
 	var last []format.Sequence
 	for to, stride := min(r.Before, r.Spill.Below), int64(firstStride); to > first; stride = min(stride, to) * strideGrowth {
 		from := max(first, to-stride)

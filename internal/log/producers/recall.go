@@ -27,12 +27,14 @@ type Recall struct {
 	Overtaken bool
 	// Old says that the batch is an [OldRetry], and RetriesLate that its client may wait for the answer to such a one.
 	Old, RetriesLate bool
-	// Transactional says that the batch is part of a transaction.
-	Transactional bool
+	// OpensPart says that the batch would be its transaction's first in the partition.
+	OpensPart bool
+	// Comparison is nil unless the batch could be the first of a new epoch.
+	Comparison *Comparison
 	// Pace, unless it is nil, is called before each read of a search. It may wait, or end the search with an error.
 	Pace func() error
 
-	// Entry is what the spill has. If that is or may have been lost, the log is searched instead.
+	// Entry is what the spill has, or for a comparison the table. If the spill is or may have been lost, the log is searched instead.
 	Entry  *format.Producer
 	Lost   bool
 	Damage error
@@ -110,6 +112,7 @@ func (r *Recall) Consult(read func() (*format.Spill, error)) (search bool) {
 	if r.Spill.Producers == 0 {
 		return true
 	}
+	r.Entry = nil
 	spill, err := read()
 	switch {
 	case errors.Is(err, format.ErrDamaged):
@@ -124,7 +127,7 @@ func (r *Recall) Consult(read func() (*format.Spill, error)) (search bool) {
 	}
 	r.Entry = spill.Find(r.Batch.Producer)
 	r.Lost = r.Entry == nil && r.Spill.Partial
-	return (r.needsLog() || r.Lost) && r.Finding == NotSearched
+	return (r.needsLog() || r.Lost) && r.Finding == NotSearched || r.Compares()
 }
 
 // needsLog reports whether the entry leaves it to the log to say that the batch is a retry, and readies the search for that.

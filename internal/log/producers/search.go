@@ -4,6 +4,7 @@ import (
 	"context"
 	"math"
 	"slices"
+	"time"
 
 	"driftlog/internal/batch"
 	"driftlog/internal/format"
@@ -19,6 +20,8 @@ const (
 	maxSearchAttempts = 3
 	// maxFollowers is how many of the batches after the wanted one a search notes. Their retries come next.
 	maxFollowers = 16
+	// patientReads is how often a search reads, under LogAppendTime, before it believes the signs of a new start.
+	patientReads = 12
 )
 
 // A search is for one batch of one producer, which is from lo up to hi if it is in the log at all.
@@ -31,12 +34,14 @@ type search struct {
 	// The batch is not from start up to next. The next start is a stride back from hi.
 	start, next, stride int64
 	failures            int
-	// newStarts says that a later sequence which was made earlier ends the search: see [Recall.findBatch].
-	newStarts bool
+	// newStarts says that a sign of a new start ends the search, once it has no patience left, and seemsNew that it has met one: see [Recall.findBatch].
+	newStarts, seemsNew bool
+	patience            int
 }
 
 // A Log is a partition's committed batches, as of one moment.
 type Log struct {
+	Now   time.Time // by the store's clock
 	Start int64
 	Root  *format.Root
 	Index archive.Index
@@ -47,21 +52,27 @@ type Log struct {
 
 // Search asks the log what [Recall.Consult] has left open.
 //
-// If the spill is lost, a batch that the log lacks is taken for new, as on Kafka. At worst its original has expired. But cleaning drops
-// producers' ids from events that stay, and a second copy would undo their keys' later values. So a cleaned log must show the producer's
-// last batch. A transaction's batch needs no such proof: it is cleaned only after its transaction has ended, and its producer has stopped sending it.
+// If the spill is lost, a batch that the log lacks is new only if the log is whole. Otherwise, or if there may be an earlier epoch, the log must show the producer's last batch.
+// A batch that opens a part needs no such proof: an original's transaction would have ended, and its producer have stopped sending it.
 func (r *Recall) Search(ctx context.Context, current func() (Log, error)) {
-	if r.Unserved != nil {
+	switch {
+	case r.Unserved != nil:
 		r.rebuild(ctx, current)
-		return
-	}
-	if r.findBatch(ctx, current); r.Lost && r.Err == nil && r.Finding != Original && !r.Transactional {
-		var log Log
-		if log, r.Err = current(); log.Root.CleanTo() > 0 {
-			r.rebuild(ctx, current)
+	case !r.Compares():
+		if r.findBatch(ctx, current); r.Lost && r.Err == nil && r.Finding != Original && !r.OpensPart {
+			var log Log
+			if log, r.Err = current(); log.firstAsSent() > 0 || r.Batch.Epoch > 0 {
+				r.rebuild(ctx, current)
+			}
 		}
 	}
+	if r.Err == nil && r.Compares() {
+		r.compare(ctx, current)
+	}
 }
+
+// firstAsSent is the first offset from which the log still has its producers' batches.
+func (l Log) firstAsSent() int64 { return max(l.Start, l.Root.CleanTo()) }
 
 // findBatch looks for the batch in the log.
 //
@@ -74,6 +85,7 @@ func (r *Recall) Search(ctx context.Context, current func() (Log, error)) {
 //
 // At any time, a search may have to read all that others have written between the producer's batches. A producer that has begun
 // its sequences again need not wait for that. Its batch was made after later sequences, and its client has no retries that old.
+// Timestamps may also just have fallen. So under LogAppendTime the batch must have been made after such a sequence was stored, as no retry was.
 func (r *Recall) findBatch(ctx context.Context, current func() (Log, error)) {
 	r.searchSince(ctx, current, r.Batch.maxTimestamp)
 	if missed := r.Finding == NoBatch || r.Finding == LaterBatch; missed && r.Err == nil && !r.Lost && r.Batch.maxTimestamp != anyTime {
@@ -86,7 +98,9 @@ func (r *Recall) findBatch(ctx context.Context, current func() (Log, error)) {
 
 func (r *Recall) searchSince(ctx context.Context, current func() (Log, error), since int64) {
 	s := search{Recall: r, hi: r.Before, since: since, stride: firstStride, newStarts: since == anyTime && r.Old && !r.RetriesLate}
-	r.Finding, r.Followers = NoBatch, nil
+	if r.Finding, r.Followers = NoBatch, nil; r.Batch.maxTimestamp == anyTime {
+		s.patience = patientReads
+	}
 	for ; s.failures < maxSearchAttempts; s.failures++ {
 		if s.log, r.Err = current(); r.Err != nil {
 			return
@@ -94,7 +108,7 @@ func (r *Recall) searchSince(ctx context.Context, current func() (Log, error), s
 		if start := s.log.Start; s.lo < s.hi && s.hi <= start && s.hi+int64(r.Batch.Count)-1 > start {
 			s.hi = start + 1 // the log may start inside the batch
 		}
-		s.lo = max(s.lo, s.log.Start, s.log.Root.CleanTo())
+		s.lo = max(s.lo, s.log.firstAsSent())
 		if r.Err = s.narrow(ctx); r.Err == nil || ctx.Err() != nil {
 			return
 		}
@@ -103,7 +117,7 @@ func (r *Recall) searchSince(ctx context.Context, current func() (Log, error), s
 
 // narrow goes on from where it last failed.
 func (s *search) narrow(ctx context.Context) error {
-	for s.next = max(s.next, s.lo); s.lo < s.hi; {
+	for s.next = max(s.next, s.lo); s.lo < s.hi && (!s.seemsNew || s.patience > 0); s.patience-- {
 		if err := s.pace(); err != nil {
 			return err
 		}
@@ -168,9 +182,10 @@ func (s *search) look(data []byte) {
 			s.Finding, s.hi = OtherBatch, 0
 		case wrap(stored.First-wanted.First) > math.MaxInt32/2:
 			s.lo = max(s.lo, b.NextOffset())
-		case s.newStarts && stored.madeBefore(wanted):
+		case s.patience <= 0 && s.showsNewStart(b):
 			s.hi = 0
 		default:
+			s.seemsNew = s.seemsNew || s.showsNewStart(b)
 			if s.hi = min(s.hi, b.BaseOffset()); s.Finding == NoBatch && !stored.madeBefore(wanted) {
 				s.Finding = LaterBatch
 			}
@@ -180,6 +195,11 @@ func (s *search) look(data []byte) {
 			}
 		}
 	}
+}
+
+// showsNewStart is for a batch with a later sequence than the wanted one's.
+func (s *search) showsNewStart(b batch.Batch) bool {
+	return s.newStarts && NameOf(b, 0).madeBefore(s.Batch) && (!b.LogAppendTime() || b.MaxTimestamp() < s.Batch.firstTimestamp)
 }
 
 func (s *search) followersBefore(offset int64) (n int) {

@@ -67,7 +67,7 @@ var codes = []error{
 	nil, errUnknown, lane.ErrNotOwner, lane.ErrOvertaking, lane.ErrMidstream, lane.ErrUnrecalled, lane.ErrNoMoreOffsets,
 	lane.ErrOutOfOrder, lane.ErrDuplicate, lane.ErrTooLate, lane.ErrOldProducerEpoch, lane.ErrOutOfRange,
 	format.ErrTooLarge, batch.ErrCorrupt, lane.ErrOldRoute, lane.ErrNoRetry, lane.ErrExpired,
-	lane.ErrUnenlisted, lane.ErrTooManyParts, lane.ErrPartClosed, lane.ErrNotFirst, lane.ErrPlainInPart,
+	lane.ErrUnenlisted, lane.ErrTooManyParts, lane.ErrPartClosed, lane.ErrNotFirst, lane.ErrPlainInPart, lane.ErrResent,
 }
 
 // A Failure is a lane's error, or none, on its way between nodes.

@@ -1,0 +1,33 @@
+package lane
+
+import (
+	"time"
+
+	"driftlog/internal/format"
+	"driftlog/internal/log/producers"
+)
+
+// mayBeResent reports whether the batch could be the first of an epoch that its producer has raised by itself.
+func (a *Append) mayBeResent() bool {
+	return a.Batch.BaseSequence() == 0 && a.Batch.ProducerEpoch() > 0 && a.TransactionalID == "" && !a.OnlyRetry
+}
+
+// beginsAfresh reports whether the first batch of a producer's new epoch is known to repeat nothing that its last epoch has stored.
+// If not, it sees to the answer. A refusal changes no state, so each later try and each later epoch is compared with the same batches, at any owner.
+func (o *Owner) beginsAfresh(c *cursor, a *Append, last *format.Producer, spill format.SpillRef) bool {
+	switch r := a.recalled; {
+	case last.Offset >= c.committed.End: // the log has only what is committed
+		o.AwaitSlot(c.producers[last.ID].slot, a.doubtful(ErrUnrecalled))
+	case r == nil || r.Batch != producers.NameOf(a.Batch, a.Digest) || !r.Compares() || r.Entry.Offset != last.Offset || !r.Comparison.Made && r.Err == nil:
+		r = o.recall(c, a, spill, c.end)
+		r.Entry = new(*last)
+		r.Comparison.Idle = max(0, o.Clock(o.now)-time.Duration(last.SeenSeconds+1)*time.Second)
+	case r.Err != nil:
+		o.Answer(a.doubtful(ErrUnrecalled))
+	case r.Comparison.Resent: // which a zombie may say too
+		o.Answer(a.outcome(ErrResent))
+	default:
+		return true
+	}
+	return false
+}

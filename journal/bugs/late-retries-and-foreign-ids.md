@@ -1,0 +1,18 @@
+# Three cases that only the documents had
+
+An independent reading of the journal and the documents listed these. Each now has a test.
+
+## A retry of a deleted batch of format 1
+
+Such an entry has no digests, so a retry whose original has been deleted gets OUT_OF_ORDER_SEQUENCE_NUMBER. franz-go then sent it again in a new epoch, and it was stored again.
+**That is fixed** by [the refusal of copies](l19-new-epochs.md#the-fix), which takes an unknown digest for a match. The test is `TestARetryOfADeletedBatchOfFormat1IsNotStoredAgain`.
+
+## Java's late retry of a deleted batch
+
+It gets REQUEST_TIMED_OUT until its delivery timeout. That is open as `java-retry-of-deleted-batch`, and `TestALateRetryOfJavasGetsItsOffsetThoughTheOriginalIsDeleted` shows it.
+A final error would free the partition at once. But Java would then send its other late batches in a new epoch, and those are just the copies that [may not be recognised](l19-new-epochs.md#what-is-left). We kept the wait.
+
+## An append under another's producer id
+
+It uses up that producer's next sequence. That is open as `foreign-producer-id`, and `TestAnotherWriterCannotUseUpAProducersSequence` shows it. Digests keep it from causing [a false ack](l2-used-sequences.md).
+No fix was tried. One would have to record which user was given each id, and would not cover the ids that are in use.
