@@ -70,7 +70,7 @@ func (n *Node) secure(ctx context.Context) error {
 			Mechanisms: s.Mechanisms,
 			SuperUsers: s.offered().SuperUsers,
 			Policy:     func() *auth.Policy { return n.catalog.Snapshot().Policy() },
-			Secret:     func() []byte { return n.secret[:] },
+			Secret:     func() []byte { return n.secret.Load()[:] },
 			FailedOverHTTP: func(host string) {
 				warnings.Do(func() { n.logger.Warn("a client failed to authenticate over HTTP", "client", host) })
 			},
@@ -89,6 +89,12 @@ func (n *Node) secure(ctx context.Context) error {
 		l.http = tls.NewListener(l.http, certificates.ServerConfig(false)) // probes have no certificate
 	}
 	return nil
+}
+
+// useSecret is for a cluster whose record has been replaced.
+func (n *Node) useSecret(secret [32]byte) error {
+	n.secret.Store(&secret)
+	return n.cluster.Mesh.UseSecret(secret)
 }
 
 func (n *Node) checkExposed(flag string, listener net.Listener, encrypted, takesPasswords bool) error {

@@ -183,7 +183,8 @@ func (n *Node) assemble(ctx context.Context) error {
 	if err := reads.Wait(); err != nil {
 		return err
 	}
-	n.clusterID, n.secret = base64.RawURLEncoding.EncodeToString(record.ID[:]), record.PeerSecret
+	n.clusterID = base64.RawURLEncoding.EncodeToString(record.ID[:])
+	n.secret.Store(&record.PeerSecret)
 	n.checks.Expect(n.clusterID, record)
 	return n.assembleCluster()
 }
@@ -191,7 +192,7 @@ func (n *Node) assemble(ctx context.Context) error {
 func (n *Node) assembleCluster() (err error) {
 	n.forwarded = forward.NewServer(n.owned.Append, n.config.memory().Forwarded)
 	n.cluster, err = cluster.New(cluster.Config{
-		Self: n.self, PeerSecret: n.secret, Listener: n.listeners.peer, Dial: n.machine.Dial, Pauses: n.pauses,
+		Self: n.self, PeerSecret: *n.secret.Load(), Listener: n.listeners.peer, Dial: n.machine.Dial, Pauses: n.pauses,
 		Build: format.Build{Newest: format.Newest, Offered: n.config.Security.offered()}, WriteVersion: n.metadata.WriteVersion,
 		Store: n.store, Logger: n.logger, Metrics: n.registry, Local: n.local, Offered: n.follower.Offer, CallSelf: n.callSelf, Compute: n.machine.Compute,
 		Report:   func(chore string) func(func() error) error { return n.lanes.Metrics.Watch(chore, n.logger).Round },
@@ -221,7 +222,7 @@ func (n *Node) assembleCluster() (err error) {
 	if err != nil {
 		return err
 	}
-	n.cluster.Mesh.TakeErrand, n.checks.UseSecret = n.courier.TakeErrand, n.cluster.Mesh.UseSecret
+	n.cluster.Mesh.TakeErrand, n.checks.UseSecret = n.courier.TakeErrand, n.useSecret
 	n.forwarder = n.newForwarder()
 	n.assembleReads()
 	n.ownerships = &roles.Ownerships{

@@ -12,3 +12,8 @@ A decoy in our own shape has the salt that it had, so old and new nodes agree in
 **The test.** `TestUnknownUsersAreChallengedLikeThoseOfEveryTool` failed before.
 
 **The cost.** The first SCRAM login after a change of users or ACLs scans the credentials. The first credential of a new shape changes some decoys, which a stranger who asks before and after could take for new passwords.
+
+## After the cluster's record is put back
+
+A node that had started while the `cluster` object was lost took the restored key for its peers, and kept the other for its decoys. So two nodes gave an unknown user different salts, and a real one the same.
+One function now replaces both. `TestNodesMakeUpTheSameSaltOnceTheClustersRecordIsPutBack` fails without it.

@@ -3,12 +3,19 @@
 package virtual_test
 
 import (
+	"context"
+	"errors"
 	"math"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/twmb/franz-go/pkg/kgo"
+	"github.com/twmb/franz-go/pkg/sasl"
+
+	"driftlog/internal/auth"
 	"driftlog/internal/format"
+	"driftlog/internal/node"
 	"driftlog/internal/sleep"
 	"driftlog/internal/store"
 	"driftlog/test/virtual"
@@ -148,6 +155,45 @@ func TestTheClustersRecordIsPutBackAfterANodeHasStartedWithoutIt(t *testing.T) {
 		copyObjects(t, backup, c.Store.Objects, format.ClusterKey)
 		addNode()
 	})
+}
+
+func TestNodesMakeUpTheSameSaltOnceTheClustersRecordIsPutBack(t *testing.T) {
+	virtual.Run(t, func(t *testing.T, c *virtual.Cluster) {
+		withPasswords := func(config *node.Config) { config.Security.Mechanisms = []string{auth.ScramSHA256} }
+		first := c.Start(1, withPasswords)[0]
+		backup, _ := c.Store.NewBucket("backup")
+		copyObjects(t, c.Store.Objects, backup, format.ClusterKey)
+		if err := c.Store.Objects.Delete(t.Context(), []string{format.ClusterKey}); err != nil {
+			t.Fatal(err)
+		}
+		second := c.Start(1, withPasswords)[0]
+		copyObjects(t, backup, c.Store.Objects, format.ClusterKey)
+		time.Sleep(10 * time.Second)
+
+		saltAt := func(n *virtual.Node) string {
+			var heard challenge
+			_ = c.Client(kgo.SeedBrokers(n.Address), kgo.SASL(&heard)).Ping(t.Context())
+			return string(heard)
+		}
+		if one, other := saltAt(first), saltAt(second); one == "" || one != other {
+			t.Errorf("an unknown user's salt is %q at one, and %q at the other", one, other)
+		}
+	})
+}
+
+// A challenge is a login by SCRAM that goes no further than to hear its salt.
+type challenge string
+
+func (*challenge) Name() string { return auth.ScramSHA256 }
+
+func (c *challenge) Authenticate(context.Context, string) (sasl.Session, []byte, error) {
+	return c, []byte("n,,n=nobody,r=abc"), nil
+}
+
+func (c *challenge) Challenge(message []byte) (bool, []byte, error) {
+	_, salt, _ := strings.Cut(string(message), ",s=")
+	*c = challenge(salt)
+	return false, nil, errors.ErrUnsupported
 }
 
 func TestANodeOutlastsTheLossOfTheClustersRecordOnAFlakyStore(t *testing.T) {
