@@ -2,6 +2,7 @@ package shard
 
 import (
 	"math"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -51,14 +52,16 @@ type waiter struct {
 	step  step
 }
 
-func (s *openShard) handle(tenant int, apply func(Machine, Ticket) error) <-chan Reply {
+// handle also returns the answer, if that has only the store to wait for. The reply then comes without it,
+// so that an outage does not keep the answers of all who have given up.
+func (s *openShard) handle(tenant int, apply func(Machine, Ticket) error) (_ <-chan Reply, held any) {
 	reply := make(chan Reply, 1)
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	c := s.contents
 	if c == nil {
 		reply <- Reply{Err: kerr.NotCoordinator}
-		return reply
+		return reply, nil
 	}
 	s.lastTicket++
 	c.backlog, c.putOff = s.host.backlog(), false
@@ -66,8 +69,11 @@ func (s *openShard) handle(tenant int, apply func(Machine, Ticket) error) <-chan
 	if err := apply(c.machines[tenant], s.lastTicket); err != nil {
 		c.out.held = append(c.out.held, Reply{Ticket: s.lastTicket, Err: err})
 	}
+	if i := slices.IndexFunc(c.out.held, func(r Reply) bool { return r.Ticket == s.lastTicket }); i >= 0 {
+		held, c.out.held[i].Answer = c.out.held[i].Answer, nil
+	}
 	s.carryOut(c.takeOutput())
-	return reply
+	return reply, held
 }
 
 func (s *openShard) tell(tenant int, apply func(Machine)) {

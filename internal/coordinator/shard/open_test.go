@@ -2,8 +2,10 @@ package shard_test
 
 import (
 	"errors"
+	"runtime"
 	"testing"
 	"time"
+	"weak"
 
 	"github.com/twmb/franz-go/pkg/kerr"
 
@@ -82,5 +84,31 @@ func TestRecordsThatAreNotYetWithTheChainCountAsBacklog(t *testing.T) {
 	add()
 	if add(); backlogged {
 		t.Error("an outbox that was dropped still counts")
+	}
+}
+
+func TestAnAnswerThatWaitsForTheStoreIsKeptOnlyWhileItsClientWaits(t *testing.T) {
+	type commits [1 << 20]byte
+	n, chain := newNode(t, 0), new(heldChain)
+	n.Open(home, nil, chain)
+	var answer weak.Pointer[commits]
+	ask := func() shard.Pending[*commits] {
+		return shard.Ask[*commits](n.counters, home, func(c *counter, ticket shard.Ticket) error {
+			all := &commits{7}
+			answer = weak.Make(all)
+			c.state.Reply(shard.Reply{Ticket: ticket, Answer: all})
+			return nil
+		})
+	}
+	patient := ask()
+	ask()
+	if runtime.GC(); answer.Value() != nil {
+		t.Error("an answer is kept that nobody waits for")
+	}
+	for _, done := range chain.calls {
+		done(nil)
+	}
+	if got, err := patient.Wait(t.Context()); err != nil || got[0] != 7 {
+		t.Errorf("the client that waited got no answer: %v", err)
 	}
 }

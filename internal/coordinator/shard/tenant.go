@@ -72,7 +72,8 @@ func Ask[Answer any, M Machine](in Machines[M], id format.Shard, apply func(M, T
 	if s == nil {
 		return Refused[Answer](kerr.NotCoordinator)
 	}
-	return Pending[Answer]{s.handle(in.index, func(m Machine, ticket Ticket) error { return apply(m.(M), ticket) })}
+	reply, held := s.handle(in.index, func(m Machine, ticket Ticket) error { return apply(m.(M), ticket) })
+	return Pending[Answer]{reply, held}
 }
 
 // Tell is Ask for what has no answer. It does nothing unless the shard is open.
@@ -98,19 +99,23 @@ func (in Machines[M]) InspectShard(id format.Shard, look func(M)) {
 }
 
 // Pending is an answer to come. It may be waited for once, or abandoned.
-type Pending[Answer any] struct{ reply <-chan Reply }
+type Pending[Answer any] struct {
+	reply <-chan Reply
+	// held is the answer of a reply that comes with none.
+	held any
+}
 
 // Refused is an answer that no machine was asked for.
 func Refused[Answer any](err *kerr.Error) Pending[Answer] {
 	reply := make(chan Reply, 1)
 	reply <- Reply{Err: err}
-	return Pending[Answer]{reply}
+	return Pending[Answer]{reply: reply}
 }
 
 // Expect is an answer that comes from another node. reply is called once, and does not wait.
 func Expect[Answer any]() (pending Pending[Answer], reply func(Answer, error)) {
 	replies := make(chan Reply, 1)
-	return Pending[Answer]{replies}, func(answer Answer, err error) { replies <- Reply{Answer: answer, Err: err} }
+	return Pending[Answer]{reply: replies}, func(answer Answer, err error) { replies <- Reply{Answer: answer, Err: err} }
 }
 
 // Ready says whether Wait would return at once.
@@ -134,6 +139,9 @@ func (p Pending[Answer]) WaitUntil(stop <-chan struct{}, stopped *kerr.Error) (a
 	}
 	if reply.Err != nil {
 		return answer, reply.Err
+	}
+	if reply.Answer == nil {
+		reply.Answer = p.held
 	}
 	return reply.Answer.(Answer), nil
 }
