@@ -20,6 +20,8 @@ const (
 type matching struct {
 	names     []string
 	tooCostly bool
+	// stepsLeft is what it may spend on further names, besides their own allowance.
+	stepsLeft int
 }
 
 // Matching keeps the names that a client's pattern matches whole, byte by byte. It reports false if the pattern is wrong or too costly.
@@ -64,12 +66,17 @@ func stepsOf(pattern *syntax.Regexp) (steps int) {
 
 // matchAll keeps those of the names that the program matches whole.
 func matchAll(program *syntax.Prog, names []string) matching {
-	m := matcher{program: program, visited: make([]int, len(program.Inst)), stepsLeft: spareSteps}
+	return matching{stepsLeft: spareSteps}.and(program, names)
+}
+
+// and goes on with further names.
+func (earlier matching) and(program *syntax.Prog, names []string) matching {
+	m := matcher{program: program, visited: make([]int, len(program.Inst)), stepsLeft: earlier.stepsLeft}
 	for _, name := range names {
 		m.stepsLeft += stepsPerByte * len(name)
 	}
 	names = slices.DeleteFunc(names, func(name string) bool { return m.stepsLeft < 0 || !m.matches(name) })
-	return matching{slices.Clone(names), m.stepsLeft < 0}
+	return matching{slices.Concat(earlier.names, names), m.stepsLeft < 0, m.stepsLeft}
 }
 
 // A matcher follows every way through a program at once, a byte at a time. Topics' names are ASCII.

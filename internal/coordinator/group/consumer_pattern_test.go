@@ -9,6 +9,8 @@ import (
 	"testing"
 
 	"github.com/twmb/franz-go/pkg/kerr"
+
+	"driftlog/test/known"
 )
 
 func TestAPatternMatchesWhatPackageRegexpWould(t *testing.T) {
@@ -57,4 +59,43 @@ func TestAPatternThatWouldHoldUpItsShardIsRefusedAndALongListIsNot(t *testing.T)
 	wantRefusal(r, r.ConsumerHeartbeat(ConsumerHeartbeatRequest{Group: testGroup, From: early.Identity}), kerr.InvalidRegularExpression)
 	listing.pattern = new("(" + strings.Join(some, "|") + ").*")
 	wantEqual(r, listing.beat(), len(some))
+}
+
+// No topic can be renamed. One is here, to show whether a pattern goes through the old topics again.
+func TestAPatternIsMatchedOnceAgainstEachTopic(t *testing.T) {
+	r := newRig(t)
+	old := r.topics.create("refunds", 100)
+	staying, leaving := r.newReader("staying"), r.newReader("leaving")
+	staying.pattern, leaving.pattern = new("pay.*"), new("none")
+	staying.beat()
+	leaving.beat()
+	old.Name = "paybacks"
+
+	answer(r, r.ConsumerHeartbeat(ConsumerHeartbeatRequest{Group: testGroup, From: Identity{Member: "leaving", Generation: LeaveEpoch}}))
+	wantEqual(r, staying.beat(), 6)
+	r.topics.create("payouts", 2)
+	r.pass(ConsumerHeartbeatInterval)
+	wantEqual(r, staying.beat(), 8)
+	r.topics.delete("payouts")
+	r.topics.create("payouts", 3)
+	r.pass(ConsumerHeartbeatInterval)
+	staying.beat()
+	wantEqual(r, staying.beat(), 9)
+}
+
+func TestANewCoordinatorMatchesOnlyAFewPatternsInOneTurn(t *testing.T) {
+	const members = 200
+	r := newRig(t)
+	for i := range members {
+		reader := r.newReader(fmt.Sprint("reader", i))
+		reader.pattern = new(fmt.Sprint("(.*){20}", i))
+		reader.beat()
+	}
+	r.takeOver()
+	matched := func() int { return len(r.machine().groups[testGroup].membership.(*consumer).matches) }
+	for before, end := 0, r.storeTime.Add(2*ConsumerHeartbeatInterval); r.storeTime.Before(end); before = matched() {
+		if r.pass(maxTickGap); matched()-before == members {
+			known.Shows(t, "costly-patterns", "it matched %d", members)
+		}
+	}
 }

@@ -114,6 +114,43 @@ func (c *consumer) match(pattern string) matching {
 	return matchAll(program, names)
 }
 
+// updateMatches forgets the patterns that no member has, and takes the others through the topics that are new.
+func (c *consumer) updateMatches() {
+	inUse := map[string]bool{}
+	for _, member := range c.members {
+		inUse[member.pattern] = true
+	}
+	maps.DeleteFunc(c.matches, func(pattern string, _ matching) bool { return !inUse[pattern] })
+
+	since, topics := c.matchedAt, c.machine.topics.AllTopics()
+	for _, topic := range topics {
+		c.matchedAt = max(c.matchedAt, topic.ID)
+	}
+	if c.matchedAt == since || len(c.matches) == 0 {
+		return
+	}
+	var added []string
+	kept := map[string]bool{}
+	for name, shape := range c.topics {
+		kept[name] = shape.id > c.matchedAt // this node's catalog has not reached it yet
+	}
+	for _, topic := range topics {
+		if kept[topic.Name] = topic.ID <= since; topic.ID > since {
+			added = append(added, topic.Name)
+		}
+	}
+	for pattern, matched := range c.matches {
+		program := compilePattern(pattern)
+		matched.names = slices.DeleteFunc(matched.names, func(name string) bool { return !kept[name] })
+		if program != nil && !matched.tooCostly {
+			matched = matched.and(program, slices.Clone(added))
+		}
+		if c.matches[pattern] = matched; matched.tooCostly { // perhaps only for topics that are gone
+			delete(c.matches, pattern)
+		}
+	}
+}
+
 // tooCostly may come true of a subscription as topics are made. Its member must then be told, or it would miss some unawares.
 func (c *consumer) tooCostly(s subscription) bool {
 	return s.pattern != "" && c.matched(s.pattern).tooCostly
@@ -129,11 +166,7 @@ type topicShape struct {
 // checkTopics brings the subscribed topics up to date, and says whether they changed. Members could not hear of that more often than their heartbeats.
 func (c *consumer) checkTopics() bool {
 	c.nextTopicCheck = c.after(ConsumerHeartbeatInterval)
-	c.machine.noteNewestTopic()
-	if c.matchedAt != c.machine.newestTopic || len(c.matches) > len(c.members) {
-		clear(c.matches)
-		c.matchedAt = c.machine.newestTopic
-	}
+	c.updateMatches()
 	names, _ := c.subscribedTopics()
 	topics := map[string]topicShape{}
 	for name := range names {
