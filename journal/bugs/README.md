@@ -218,4 +218,6 @@ T transactions, H a hang, S security, M memory, P a promise of time, and C a tes
 | [recorded-about-buckets](recorded-about-buckets.md) | Four recorded leads about buckets that need no change |
 | [newest-committed](newest-committed.md) | The greatest timestamp was not found behind an open transaction |
 | [reversed-by-a-late-add](reversed-by-a-late-add.md) | A late Add at a new coordinator lets an abort reverse a commit |
+| [costly-patterns](costly-patterns.md) | Many patterns held up a shard's other groups |
+| [answers-kept-in-an-outage](answers-kept-in-an-outage.md) | Answers that nobody waited for were kept through an outage |
 | [decoy-salts](decoy-salts.md) | A stranger could tell which users exist |

@@ -122,11 +122,9 @@ func (c *consumer) updateMatches() {
 	}
 	maps.DeleteFunc(c.matches, func(pattern string, _ matching) bool { return !inUse[pattern] })
 
-	since, topics := c.matchedAt, c.machine.topics.AllTopics()
-	for _, topic := range topics {
-		c.matchedAt = max(c.matchedAt, topic.ID)
-	}
-	if c.matchedAt == since || len(c.matches) == 0 {
+	since := c.matchedAt
+	c.machine.noteNewestTopic()
+	if c.matchedAt = c.machine.newestTopic; c.matchedAt == since || len(c.matches) == 0 {
 		return
 	}
 	var added []string
@@ -134,7 +132,7 @@ func (c *consumer) updateMatches() {
 	for name, shape := range c.topics {
 		kept[name] = shape.id > c.matchedAt // this node's catalog has not reached it yet
 	}
-	for _, topic := range topics {
+	for _, topic := range c.machine.topics.AllTopics() {
 		if kept[topic.Name] = topic.ID <= since; topic.ID > since {
 			added = append(added, topic.Name)
 		}
