@@ -11,4 +11,4 @@ Requiring the echoed checksum, or refusing the answer, would have stopped every 
 
 **Cost.** A store that answers every put so pays a get for each.
 
-**What is left.** A proxy that forges a store's whole answer is believed. So is [a get that is cut and given a new length](../../docs/known-issues.md#reframed-get), and an empty file that is served for a get.
+**What is left.** A proxy that forges a store's whole answer is believed. So is [a get that is cut and loses its range](reframed-get.md), and an empty file that is served for a get.

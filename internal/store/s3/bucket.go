@@ -144,16 +144,18 @@ func (b *Bucket) Get(ctx context.Context, key string, r store.Range) ([]byte, er
 	}
 	if out.ContentRange == nil { // HTTP lets a server ignore the range
 		start, end := r.Within(int64(len(data)))
-		data = data[start:end]
+		return data[start:end], nil
+	}
+	var first, last, size int
+	if _, err := fmt.Sscanf(*out.ContentRange, "bytes %d-%d/%d", &first, &last, &size); err == nil && first+len(data) < min(last+1, size) {
+		return nil, fmt.Errorf("reading %s: got %d of %s, as from a proxy that cuts answers short", key, len(data), *out.ContentRange)
 	}
 	return data, nil
 }
 
+// rangeHeader asks even for a whole object as a range. The answer then has its length twice, and a proxy that cuts it rewrites only one.
 func rangeHeader(r store.Range) *string {
-	switch {
-	case r == store.Range{}:
-		return nil
-	case r.Length == 0:
+	if r.Length == 0 {
 		return aws.String(fmt.Sprintf("bytes=%d-", r.Offset))
 	}
 	return aws.String(fmt.Sprintf("bytes=%d-%d", r.Offset, r.Offset+r.Length-1))
