@@ -121,9 +121,14 @@ Where the client would have reported -1, it now reports that batch after the nex
 
 ### A release that nodes do not know
 
-A client that gets no such acks still has the race, so the promises that an ack has an offset and that no fault is fatal are not kept for it. That is `unrecognised-librdkafka`.
-`TestLibrdkafkaCanInferNoAckUnderAnyNameOrVersion` shows the ack that it would infer from. No real client was run that way.
-The code cannot go to every client that a node does not know, since Java reports offset -1 for it.
+A client that gets no such acks still has the race. The code cannot go to every client that a node does not know, since Java reports offset -1 for it, and another might fail every batch.
+So a release before 1.4, or one that hides its name, is known by four traits together ([greeters.go](../../internal/kafka/compat/greeters.go)). It greets with v0 or from v3, counts its requests from 1, gives its batches a leader epoch of 0, and asks for its id with a timeout of -1.
+Only one node sees that last one. It gives the producer a first epoch of 16384, as [for old franz-go](l1-false-acks.md), and every node goes by that. The default `client.id` serves as well.
+
+We ran librdkafka 2.17 with both names changed, behind a relay that holds one answer in four past its timeout. Before, 12 of 40 successes had no offset, and now none.
+The test is `TestLibrdkafkaIsKnownByItsTraitsWhereItHidesItsName`. We read the sources of 1.0 and 1.3 for the timeout, and did not run those.
+
+**What is left** of `unrecognised-librdkafka` is a transactional producer with both names changed. Its timeout is a real one, and the other three traits are kafka-python's too. `TestATransactionalLibrdkafkaCanInferNoAckUnderAnyNames` shows it.
 
 ## A late retry
 

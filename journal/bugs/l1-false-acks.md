@@ -67,7 +67,11 @@ Releases before 1.20.7 give a batch up after any code, so only silence protects 
 - the node has restarted at the same address since the client greeted it, and has no word of it, and the producer has no high epoch. The process that it greeted was then of an earlier build, or ended before its put had landed,
   about a second later. Or the connection's first batch came before the new process's get was answered.
 
-Such a client can still store events twice. That is open as `unrecognised-franz-go`, and `TestTheOldestFranzGoIsProtectedWhereNothingTellsWhatItIs` shows the node's answer in each case.
+Such a client still gives a sequence to two batches, and begins a new epoch. The copies that it then sends [are now refused](l19-new-epochs.md#the-fix). We ran 1.18.1 under another name, with puts of 2 to 7 s.
+Before that, three runs of four stored events twice, and since then none of ten. The client fails all that it has queued for a partition with the refused batch, which about doubled its failures, and then goes on.
+
+One way to a copy is left, by our reading. The batch behind the one with the used sequence can reach a new owner alone, and be stored. The next epoch then begins with an event that is new, and the copy follows it.
+Storing a greeter before answering it would spare only the restarted node that, and was not tried. That is open as `unrecognised-franz-go`, and `TestTheOldestFranzGoIsProtectedWhereNothingTellsWhatItIs` shows the node's answer in each case.
 
 **The first case has no fix that spares other clients.** Nothing that it sends says franz-go, and any client may send the same. So all would get the same answer, and there are four:
 

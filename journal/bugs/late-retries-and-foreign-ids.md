@@ -1,6 +1,6 @@
-# Three cases that only the documents had
+# Four cases that were found by reading
 
-An independent reading of the journal and the documents listed these. Each now has a test.
+An independent reading of the journal, the documents and the code listed these.
 
 ## A retry of a deleted batch of format 1
 
@@ -16,3 +16,9 @@ A final error would free the partition at once. But Java would then send its oth
 
 It uses up that producer's next sequence. That is open as `foreign-producer-id`, and `TestAnotherWriterCannotUseUpAProducersSequence` shows it. Digests keep it from causing [a false ack](l2-used-sequences.md).
 No fix was tried. One would have to record which user was given each id, and would not cover the ids that are in use.
+
+## A second batch that passes the first: not a bug
+
+A partition that meets a producer in the middle of its sequences takes the batch that a connection repeats. A scripted client got batch 6 taken for that one. It sent 5 and 6, repeated 5 before 6 was refused, and repeated 6 while 5 was still unanswered.
+If 5 then fails again, 6 is stored. But order holds: every later try of 5 is refused for good, and it is never stored, as `TestAProducerMayBeginMidstreamWithItsOldestBatch` shows. Kafka would have taken 6 at its first try.
+Java, librdkafka, franz-go and Sarama do not get there, since none repeats a batch while the retry of an earlier one is unanswered.

@@ -89,8 +89,8 @@ func TestOldFranzGoIsProtectedWhereItsNameAndVersionDoNotTellIt(t *testing.T) {
 		"1.22.1, with another name":         {likeFranzGo{greeting: 5, software: "checkout", version: "1", produce: 13}, doubtFirst},
 		"1.22.1, with no version":           {likeFranzGo{greeting: 5, software: "kgo", version: "unknown", clientID: "kgo", produce: 13}, doubtFirst},
 		"a new one":                         {likeFranzGo{greeting: 5, software: "kgo", version: "v1.22.4", clientID: "kgo", produce: 13}, refused},
-		"Java, in a high epoch":             {likeFranzGo{greeting: 4, software: "apache-kafka-java", version: "4.0.0", produce: 11, producerEpoch: compat.OldestFranzGosEpoch}, refused},
-		"a namesake, in a high epoch":       {likeFranzGo{produce: 7, hasLeaderEpoch: true, producerEpoch: compat.OldestFranzGosEpoch}, refused},
+		"Java, in a high epoch":             {likeFranzGo{greeting: 4, software: "apache-kafka-java", version: "4.0.0", produce: 11, producerEpoch: compat.MarkedEpoch}, refused},
+		"a namesake, in a high epoch":       {likeFranzGo{produce: 7, hasLeaderEpoch: true, producerEpoch: compat.MarkedEpoch}, refused},
 		"a new one, capped":                 {likeFranzGo{greeting: 3, software: "kgo", version: "v1.22.4", clientID: "kgo", produce: 9}, refused},
 		"Java":                              {likeFranzGo{greeting: 4, software: "apache-kafka-java", version: "4.0.0", produce: 11}, refused},
 		"one that counts from 1":            {likeFranzGo{clientID: "kgo", produce: 11, firstID: 1}, refused},
@@ -135,7 +135,7 @@ func TestTheOldestFranzGoIsProtectedInAnyEpochIfAnEarlierProcessLeftWordOfIt(t *
 		s.dialLike(likeFranzGo{greeting: 3, software: "kgo", version: "v1.18.1", clientID: "checkout"})
 	})
 	inVirtualTime(t, config, func(t *testing.T, s *testServer) {
-		if epoch := s.firstEpochOf(later); epoch != compat.OldestFranzGosEpoch {
+		if epoch := s.firstEpochOf(later); epoch != compat.MarkedEpoch {
 			t.Errorf("it begins in epoch %d", epoch)
 		}
 		if got := s.refusalsOf(later); len(got) > 0 {

@@ -38,7 +38,7 @@ func (s *Server) initProducerID(ctx context.Context, req *kmsg.InitProducerIDReq
 		resp.ErrorCode = kerr.CoordinatorLoadInProgress.Code
 		return resp
 	}
-	resp.ProducerID, resp.ProducerEpoch = id, callOf(ctx).request().FirstProducerEpoch()
+	resp.ProducerID, resp.ProducerEpoch = id, callOf(ctx).request().FirstProducerEpoch(req.TransactionTimeoutMillis)
 	return resp
 }
 

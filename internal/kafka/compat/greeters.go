@@ -20,8 +20,9 @@ const (
 	// Other clients that do not greet use older versions than this. One of those must not be taken for its namesake, since
 	// it might read a reply that leaves a batch out as a success.
 	leastUngreetedProduceVersion = 9
-	// OldestFranzGosEpoch is the first of such a producer's, in place of 0. The client raises it by itself, and keeps its id.
-	OldestFranzGosEpoch = 1 << 14
+	// MarkedEpoch is the first of such a producer's, in place of 0. The client raises it by itself, and keeps its id.
+	// A librdkafka that hides its name gets it too. The leader epoch in their batches tells the two apart.
+	MarkedEpoch = 1 << 14
 )
 
 type greeters struct {
@@ -127,10 +128,11 @@ func (r Request) rememberedAsOldest() bool {
 	return r.greeting.Load() == 0 && r.registry.oldest.has(r.Client().Key)
 }
 
-// FirstProducerEpoch is for a producer with no transactional id. To any client but the oldest franz-go, one epoch is as good as another.
-func (r Request) FirstProducerEpoch() int16 {
-	if r.greetedAsOldestFranzGo() || r.rememberedAsOldest() {
-		return OldestFranzGosEpoch
+// FirstProducerEpoch is for a producer with no transactional id. To a client, one epoch is as good as another.
+// Such a request's timeout means nothing, and librdkafka alone makes it -1.
+func (r Request) FirstProducerEpoch(timeoutMillis int32) int16 {
+	if r.greetedAsOldestFranzGo() || r.rememberedAsOldest() || timeoutMillis == -1 && r.mayHideLibrdkafka() {
+		return MarkedEpoch
 	}
 	return 0
 }
@@ -146,11 +148,31 @@ func (r Request) recallGreeter() {
 func (p *Produce) suspectFranzGo() {
 	for try := range p.Attempts {
 		if b := batch.First(try.Records); b != nil && b.Idempotent() && !b.Transactional() {
-			oldest := b.ProducerEpoch() >= OldestFranzGosEpoch || p.rememberedAsOldest()
+			oldest := b.ProducerEpoch() >= MarkedEpoch || p.rememberedAsOldest()
 			matched := p.origin.traits.ForOldFranzGo(Set(p.workarounds.Load()), p.ClientID, b.LeaderEpoch(), oldest)
 			p.workarounds.Or(uint64(matched))
 			p.registry.observer.Suspected(matched)
 			return
+		}
+	}
+}
+
+// mayHideLibrdkafka is true of an unknown client that began its connection as librdkafka does.
+func (c *Conn) mayHideLibrdkafka() bool {
+	greeting := c.greetingVersion() // 0 before release 1.4
+	return c.InNoRow() && (greeting == 0 || greeting >= 3) && c.origin.traits.first > 0
+}
+
+// suspectLibrdkafka is for a connection's first Produce. It takes several traits at once, since another client might take a lone ack for an error.
+func (p *Produce) suspectLibrdkafka() {
+	for try := range p.Attempts {
+		b := batch.First(try.Records)
+		if b == nil || !b.Idempotent() || b.LeaderEpoch() != 0 || !p.mayHideLibrdkafka() {
+			return
+		}
+		if p.ClientID == librdkafkaClientID || b.ProducerEpoch() >= MarkedEpoch && !b.Transactional() {
+			p.workarounds.Or(uint64(LoneAcks))
+			p.registry.observer.Suspected(LoneAcks)
 		}
 	}
 }

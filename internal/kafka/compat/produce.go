@@ -133,6 +133,7 @@ func (p *Produce) Begin() {
 	if !p.produced.Load() {
 		p.recallGreeter()
 		p.suspectFranzGo()
+		p.suspectLibrdkafka()
 		p.produced.Store(true)
 	}
 	if p.doubtsFirst() {

@@ -82,7 +82,7 @@ func MayBeKafkaJS(key kmsg.Key, version, greeting int16) bool {
 }
 
 const (
-	franzGoClientID = "kgo"
+	franzGoClientID, librdkafkaClientID = "kgo", "rdkafka"
 	// lastOldFranzGoGreeting is the version of ApiVersions that 1.20.7 and 1.21.7 greet with.
 	lastOldFranzGoGreeting = 4
 )
