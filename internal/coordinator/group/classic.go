@@ -270,6 +270,7 @@ func (r HeartbeatRequest) apply(m *machine, ticket shard.Ticket) error {
 		member.awaitCommits()
 	}
 	if c.phase == joining && member.settlesIn(m) == 0 {
+		member.noteRevocation()
 		member.losesAll = c.protocol == cooperativeProtocol && member.outaskedItsWait()
 		m.state.ReplySoftly(shard.Reply{Ticket: ticket, Err: kerr.RebalanceInProgress})
 	} else {

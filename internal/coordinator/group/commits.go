@@ -10,6 +10,7 @@ import (
 
 	"driftlog/internal/coordinator/shard"
 	"driftlog/internal/format"
+	"driftlog/internal/log/part"
 )
 
 const (
@@ -44,6 +45,16 @@ type CommitRequest struct {
 }
 
 func (r CommitRequest) apply(m *machine, ticket shard.Ticket) error {
+	return datedCommit{CommitRequest: r}.apply(m, ticket)
+}
+
+// A datedCommit has its connection, and when it reached that one's node. Those are zero if they are not known.
+type datedCommit struct {
+	CommitRequest
+	arrival part.Connection
+}
+
+func (r datedCommit) apply(m *machine, ticket shard.Ticket) error {
 	if anyTooLong(r.Group) { // Kafka lets old clients commit under the empty name
 		return kerr.InvalidGroupID
 	}
@@ -54,9 +65,17 @@ func (r CommitRequest) apply(m *machine, ticket shard.Ticket) error {
 	if err := g.admitCommits(plainCommit, r.From, r.Commits); err != nil {
 		return err
 	}
+	if m.recentCommits.overtook(r) {
+		return kerr.CoordinatorLoadInProgress
+	}
 	errs := make([]error, len(r.Commits))
 	for i, commit := range r.Commits {
-		errs[i] = g.commit(commit)
+		if errs[i] = g.admitOffset(r.From, commit); errs[i] == nil {
+			errs[i] = g.commit(commit)
+		}
+		if errs[i] == nil {
+			m.recentCommits.note(r, commit.Partition, m.now)
+		}
 	}
 	if slices.Contains(errs, nil) && g.membership.empty() {
 		g.committedAt = m.storeTime

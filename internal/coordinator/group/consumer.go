@@ -275,6 +275,7 @@ func (c *consumer) reconcile(member *consumerMember, owned *Assignment) {
 			member.epoch = generationAfter(member.epoch)
 		}
 		if member.settlesIn(c.machine) == 0 {
+			member.noteRevocation()
 			member.noticesRevocation = owned != nil || member.informed
 			task := member.task
 			if c.hold(member, member.assigned.without(surplus), surplus); task.running() && !member.owesClaim {

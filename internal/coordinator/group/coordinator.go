@@ -191,6 +191,9 @@ func askHere[Answer any](c *Coordinator, id format.Shard, request Request) shard
 		beat.Sight = origin.Caller.Rights()
 		request = beat
 	}
+	if commit, is := request.(CommitRequest); is {
+		request = datedCommit{commit, origin.Connection}
+	}
 	if pend, is := request.(PendRequest); is {
 		pend.connection = origin.Connection
 		request = pend

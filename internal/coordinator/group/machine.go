@@ -55,8 +55,9 @@ type machine struct {
 	// storeLatency is for settling.go.
 	storeLatency func() time.Duration
 
-	parts  parts
-	greedy greedy
+	parts         parts
+	greedy        greedy
+	recentCommits recentCommits
 
 	clock
 	noteDue    bool          // at the next tick, whether or not its turn has come

@@ -60,7 +60,9 @@ func (r PendRequest) apply(m *machine, ticket shard.Ticket) error {
 	}
 	w := &pendWaiter{ticket: ticket, errs: make([]error, len(r.Commits)), until: m.now + timing.Request}
 	for i, commit := range r.Commits {
-		w.errs[i] = p.add(commit)
+		if w.errs[i] = g.admitOffset(r.From, commit); w.errs[i] == nil {
+			w.errs[i] = p.add(commit)
+		}
 	}
 	if m.state.PutOff() {
 		return kerr.CoordinatorLoadInProgress // as for a commit

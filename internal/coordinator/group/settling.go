@@ -34,6 +34,8 @@ type settling struct {
 	gainedAt, settledAt, giveUpAt time.Duration
 	// askedAt is the last of an unbroken run of signs, since it gained, that it is asking for its commits.
 	askedAt time.Duration
+	// wantedUntil is what settledAt would be by those signs, if the wait had no end.
+	wantedUntil time.Duration
 }
 
 // gain leaves a member at least half of its rebalance timeout, however slow the store becomes. It comes before the member is answered.
@@ -58,6 +60,9 @@ func (w *watch) settleAgain() {
 
 // settleFor is for a sign that the member is still asking. It has no effect on one that is not slow, or whose longest wait is over.
 func (w *watch) settleFor(d time.Duration) {
+	if now := w.group.machine.now; now < w.giveUpAt && now <= w.settledAt {
+		w.wantedUntil = max(w.wantedUntil, now+d)
+	}
 	w.settledAt = max(w.settledAt, min(w.group.machine.now+d, w.giveUpAt))
 }
 

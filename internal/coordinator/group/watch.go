@@ -69,6 +69,8 @@ type watch struct {
 	settling
 	// unheard says that no request of the member's has reached this owner.
 	unheard bool
+	// ownCommits is nil unless it has lost partitions before it had settled: see stale_commits.go.
+	ownCommits map[format.Partition]int64
 }
 
 // watch starts a member's session, and keeps the watch that its id may have already.

@@ -14,6 +14,7 @@ import (
 	"driftlog/internal/coordinator/group"
 	"driftlog/internal/kafka/compat"
 	"driftlog/internal/kafka/wire"
+	"driftlog/internal/log/part"
 )
 
 const (
@@ -60,6 +61,7 @@ func (s *Server) offsetCommit(c *call, req *kmsg.OffsetCommitRequest) {
 	c.RaiseCharge(c.Charged() + footprintOf(req).bytes() + len(commit.Commits)*(commitBytes+len(req.Group)))
 	version, permit, rejoins := req.Version, c.permit, c.conn.client.RejoinsIfRedirected()
 	serial := c.conn.committing.begin(s.now())
+	c.shardOrigin().Connection = part.Connection{ID: c.conn.id | 1, Since: s.transport.TimeOf(c.Arrived())}
 	pending := ifAllowed(c.caller(), auth.Read, req.Group, c.groups().Commit, commit)
 	replyWhenStored(s, c, pending, func(errs []error, err error) kmsg.Response {
 		if c.conn.committing.end(); serial && err == nil {

@@ -1,0 +1,78 @@
+package group
+
+import (
+	"slices"
+	"time"
+
+	"github.com/twmb/franz-go/pkg/kerr"
+
+	"driftlog/internal/format"
+	"driftlog/internal/log/part"
+	"driftlog/internal/timing"
+)
+
+// This file refuses two kinds of commit that would undo a later one.
+
+// A deputy may hold a commit whose client has given up on it, and has committed again through another node.
+// So a commit is refused if one of its partitions has since had another, which reached its node later.
+
+// recentCommits has how each partition's last commit came, for longer than a deputy holds a request. The older half is forgotten at once.
+type recentCommits struct {
+	recent, older map[groupPartition]part.Connection
+	turnedAt      time.Duration
+}
+
+type groupPartition struct {
+	group     string
+	partition format.Partition
+}
+
+// overtook allows for the error in a time that has come from another node.
+func (rc *recentCommits) overtook(r datedCommit) bool {
+	return r.arrival.ID != 0 && slices.ContainsFunc(r.Commits, func(commit Commit) bool {
+		key := groupPartition{r.Group, commit.Partition}
+		last, known := rc.recent[key]
+		if !known {
+			last, known = rc.older[key]
+		}
+		return known && last.ID != r.arrival.ID && last.Since.Sub(r.arrival.Since) > timing.Tick
+	})
+}
+
+func (rc *recentCommits) note(r datedCommit, p format.Partition, now time.Duration) {
+	if r.arrival.ID == 0 {
+		return
+	}
+	if rc.recent == nil || now-rc.turnedAt > 2*timing.Request {
+		rc.recent, rc.older, rc.turnedAt = map[groupPartition]part.Connection{}, rc.recent, now
+	}
+	rc.recent[groupPartition{r.Group, p}] = r.arrival
+}
+
+// A member whose partitions are revoked before it has settled may go on fetching them (settling.go). When one comes back to it, its application
+// can be given those old events. So that member may move back only its own commits, until it leaves or the shard has another owner.
+
+// errStray is one at which librdkafka neither retries nor leaves its group. It aborts a transaction.
+var errStray = kerr.OffsetOutOfRange
+
+// noteRevocation is for when the member is told to give partitions up.
+func (w *watch) noteRevocation() {
+	m := w.group.machine
+	wantedUntil := max(w.wantedUntil, w.gainedAt+time.Duration(w.trips)*m.storeLatency())
+	if w.giveUpAt != 0 && wantedUntil > w.giveUpAt && m.now < wantedUntil+maxSettlingTime && w.ownCommits == nil {
+		w.ownCommits = map[format.Partition]int64{}
+	}
+}
+
+// admitOffset returns errStray for an offset that may be of such events.
+func (g *group) admitOffset(from Identity, commit Commit) error {
+	w := g.watches[from.Member]
+	if w == nil || w.ownCommits == nil {
+		return nil
+	}
+	if old, has := g.commits[commit.Partition]; has && commit.Offset < old.Offset && w.ownCommits[commit.Partition] != old.Offset {
+		return errStray
+	}
+	w.ownCommits[commit.Partition] = commit.Offset
+	return nil
+}
