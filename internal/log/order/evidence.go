@@ -89,22 +89,6 @@ func (e *evidence) learn(cs *Clients, c *Past, h heldBatch) {
 	e.fragile = e.fragile || e.shared || h.Sender.Fragile
 }
 
-// overdue reports whether a batch has taken longer than any wait for stragglers, since it reached its node or since it was made.
-func (e *evidence) overdue(b trail) bool {
-	return b.beganAt-b.arrivedAt >= MaxStragglerWait || !e.untimed && b.greatestAge >= MaxStragglerWait
-}
-
-// leftBehind reports whether a batch was made as its own trail ended and before another began, and has taken a second longer than those before it.
-// That needs no timestamp of the other trail's.
-func (e *evidence) leftBehind(b, other trail) bool {
-	i := e.through(b.node)
-	if i < 0 {
-		return false
-	}
-	own, madeAt := e.trails[i], b.beganAt-b.greatestAge
-	return madeAt < min(own.fence+MaxStragglerWait, other.beganAt) && b.greatestAge >= own.greatestAge+MaxStragglerWait
-}
-
 // excuses reports whether a fragile client's batch is too little late to be refused.
 func (e *evidence) excuses(b trail) bool {
 	switch own := e.through(b.node); {
@@ -115,7 +99,7 @@ func (e *evidence) excuses(b trail) bool {
 	case e.shared:
 		return e.untimed || own < 0 || b.greatestAge < e.trails[own].greatestAge+MaxStragglerWait
 	}
-	return !e.overdue(b)
+	return e.untimed || b.greatestAge < MaxStragglerWait
 }
 
 // stampOf is the timestamp by which a batch is compared with its client's own. A burst has several batches in one millisecond,
@@ -140,7 +124,7 @@ func (a Batch) counts() bool {
 // batches then pass each other by a little. One producer has left a node when it begins at the next.
 func (e *evidence) refuses(cs *Clients, c *Past, h heldBatch) bool {
 	b, connected, stamp := cs.trailOf(h), h.Sender.Connected.Sub(cs.Began), e.stampOf(h.Batch)
-	if h.Sender.Unacked && !e.overdue(b) || e.excuses(b) {
+	if h.Sender.Unacked || e.excuses(b) {
 		return false
 	}
 	if !e.fragile && (!Passes(connected, e.unknown.fence) && (e.untimed || b.last <= e.unknown.last) || cs.behindLegacy(c, h.Batch, stamp)) {
@@ -157,9 +141,6 @@ func (e *evidence) refuses(cs *Clients, c *Past, h heldBatch) bool {
 			return !e.fragile
 		case connected > t.beganAt:
 			return false // that trail has gone on all the while, so it is another producer's
-		}
-		if h.Sender.Unacked && e.leftBehind(b, t) {
-			return true
 		}
 		return stamp <= t.since || b.last < t.last-lull.Milliseconds() || !e.fragile && unproven && b.beganAt-b.greatestAge < t.fence
 	})

@@ -36,7 +36,7 @@ type Sender struct {
 	Number           int64
 	// Arrived is no earlier than when Node began to read the request, on the same clock as Connected.
 	Arrived time.Time
-	// A spared client that is Fragile or Unacked is refused only a batch that is a second late. The second never sends it again.
+	// A spared client that is Fragile is refused only a batch that is a second late, and one that is Unacked none at all.
 	// Shared says that several producers have this address and id, so an old timestamp counts only if it is older than usual.
 	Fragile, Shared, Unacked bool
 }
