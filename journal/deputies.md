@@ -38,7 +38,7 @@ A request is sent once. One that was in flight at a failure gets NOT_COORDINATOR
 and is dropped if its connection closes, or if an earlier request of that connection has failed.
 
 **What is left.** A client may give up on a deputy that never sees its connection close, because the path has gone dark. If the deputy is holding a commit just then, that can land up to 3.5 s after it came,
-behind the client's next one. It takes a client timeout shorter than that, and a failover at the same moment.
+behind the client's next one. It takes a client timeout shorter than that, and a failover at the same moment. The owner [now refuses such a commit](bugs/late-commit-at-deputy.md).
 
 ## Should clients stay at a deputy?
 

@@ -190,6 +190,24 @@ With three of five nodes of an earlier build (4444092), the first form lost, rep
 
 A producer at two addresses has two remedies that harm nobody else: idempotence, and `order=fenced`.
 
+## Dropping a late batch with `acks=0`: built, and not kept
+
+All that the review's four raw tests still find reordered has `acks=0`. Such a batch was never acknowledged, so we had the owner drop it by the rules for other spared clients, but only once it was a second late.
+A second form also dropped one that was made before the other route began, and had taken a second longer than those before it. Each figure is of one run.
+
+| | as it is | first form | second form |
+|---|--:|--:|--:|
+| producers that the four tests find reordered | 32 | 12 | 16 |
+| of those tests, how many pass | 0 | 0 | 0 |
+| events of stock librdkafka that are lost as three nodes are added, of 8,000 that are stamped in whole seconds and 3 s back | 0 | not run | **55** |
+| the same, of 40,000 with five other kinds of timestamp and linger | 0 | not run | 0 |
+
+Producers whose timestamps fall stayed reordered. And a timely batch with an old timestamp looks like a late one, so the drop lost events with no fault and no error. That is worse than the disorder.
+
+**Sending such producers only to the owner, as Kafka does,** was not built a fourth time: it is a door that moves with each lane. Metadata still does not say who asks, and each move must refuse or drop what is on its way.
+
+**Ties and unseen twins stay refused.** The refusal is a clear error, and reorders only a client that retries. Taking the batch would reorder one that does not, with no error.
+
 ## What is left to try
 
 **No fix that would close the bug is left to try,** as the proofs show, and nor is one that would close it for a stopping node, for ties or for kafka-python's duplicates. The last one that could narrow it at a stop [has been built](idle-at-a-stop.md).

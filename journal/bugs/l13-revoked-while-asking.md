@@ -72,6 +72,13 @@ If it waits for the fetch, the second holds up its group for good. If it stops w
 **Proposed, and not built:** to refuse a commit that moves back a partition which its member is not assigned. In [the runs below](#on-apache-kafka) the commit goes back only after the partition has been assigned to that member again, so the rule would not fire.
 Refusing it then too would also refuse a member that seeks back on purpose. That has not been tried with real clients.
 
+**Built instead:** a rule for the members that the coordinator knows it has failed. If it revokes partitions when the 30 s are up, or after an expulsion, while the signs or the store's latency called for a longer wait, that member may from then on move back only its own commits.
+Any other offset below the group's gets OFFSET_OUT_OF_RANGE, in a transaction too. The tests are `TestAMemberThatWasRevokedWhileAskingMovesBackOnlyItsOwnCommits` and `TestAClassicMemberWhoseWaitAnExpulsionCutShortMovesNoCommitBack`. It was not run with the real client, whose race needs a shared core.
+The cost falls on such a member if it seeks back on purpose: its commits fail until it has caught up, or has been restarted.
+
+It leaves three things. The application is still given the stray events. A new coordinator has forgotten the member's past. And a question that nobody reports marks no member:
+to mark all that lose a partition before committing in it would take in the first member of nearly every new group, and refuse its seeks with no fault.
+
 All other proposals have been made. Other limits than 0.5 s, 3 s and 30 s would only trade a narrower gap for slower rebalances.
 
 ## On Apache Kafka
