@@ -76,7 +76,7 @@ func (s *Snapshot) Placement(lane format.LaneID, from int64) format.Placement {
 	for _, t := range s.byID {
 		for i := t.Partitions() - 1; i >= 0 && t.madeIn[i] >= from; i-- {
 			if t.Lanes[i] == lane {
-				p.Partitions = append(p.Partitions, format.Partition{Topic: t.ID, Index: i})
+				p.Add(format.Partition{Topic: t.ID, Index: i}, s.firstLeaderEpoch(t.Name))
 			}
 		}
 	}

@@ -135,13 +135,21 @@ func ShardHeadBytes(records map[string][]byte) (bytes int) {
 func (u Upkeep) HeadBytes() int { return len((&Segment{Upkeep: u}).Head()) - emptyHeadBytes }
 
 // HeadBytes is the most that a placement adds to a segment's head.
-func (p Placement) HeadBytes() int { return len((&Segment{Placement: p}).Head()) - emptyHeadBytes }
+func (p Placement) HeadBytes() int {
+	bytes := len((&Segment{Placement: p}).Head()) - emptyHeadBytes
+	if len(p.FirstEpochs) > 0 {
+		bytes += laneSlotBytes
+	}
+	return bytes
+}
+
+// laneSlotBytes is the most that a [LaneSlot] takes.
+const laneSlotBytes = 17
 
 var emptyHeadBytes = len(new(Segment).Head())
 
 // ParcelRoom is the most that a parcel may have, so that any lane can adopt it.
 func (b Bounds) ParcelRoom() int {
-	const laneSlotBytes = 17
 	return b.HeadRoom() - laneSlotBytes
 }
 

@@ -60,6 +60,8 @@ type Placement struct {
 	Partitions   []Partition // new and empty
 	Shards       []Shard     // likewise
 	Dropped      []TopicID
+	// FirstEpochs has the first leader epoch of those topics whose partitions do not begin in the lane's epoch.
+	FirstEpochs map[TopicID]int32
 	// Version is the write version. A build that is too old for it cannot follow the lane any further.
 	Version Version
 }
@@ -71,6 +73,7 @@ func (s *Segment) Head() []byte {
 	for _, run := range s.Runs {
 		hint += bytesPerRun + bytesPerSequence*len(run.Sequences)
 	}
+	s = s.asStored()
 	e := Begin(KindSegment, hint)
 	e.Lane(s.Lane)
 	e.Position(s.At)
@@ -159,6 +162,7 @@ func DecodeSegment(object []byte) (*Segment, error) {
 	s.Runs, s.ShardRecords = DecodeList(d, (*Decoder).run), DecodeList(d, (*Decoder).shardRecord)
 	s.Upkeep, s.Placement = d.upkeep(), d.placement()
 	d.tagged(s.tagged())
+	s.joinPlacement()
 	var bodyBytes int64
 	for _, run := range s.Runs {
 		bodyBytes += int64(run.Bytes)

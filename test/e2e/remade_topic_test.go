@@ -6,7 +6,6 @@ import (
 	"github.com/twmb/franz-go/pkg/kadm"
 
 	"driftlog/internal/tools/localcluster"
-	"driftlog/test/known"
 )
 
 // A Java consumer that has read the old topic asks this when its leader changes, and goes on from the answer.
@@ -27,6 +26,6 @@ func TestAnOldTopicsLeaderEpochEndsAtTheStartOfItsNamesake(t *testing.T) {
 	must(t, err)
 	must(t, answers["payments"][0].Err)
 	if end := answers["payments"][0].EndOffset; end > 0 {
-		known.Shows(t, "remade-topic", "a reader of the old topic is sent to offset %d of the new", end)
+		t.Errorf("a reader of the old topic is sent to offset %d of the new", end)
 	}
 }

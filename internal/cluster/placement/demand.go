@@ -183,7 +183,7 @@ func (s *Snapshot) takersByLoad(retiring []format.LaneID) (takers []format.LaneI
 // drained reports whether a lane has given its partitions away. Its shards follow, perhaps before this node has come to think that it should retire.
 func (s *Snapshot) drained(l *Lane) bool {
 	hasAdopted := func(other Lane) bool {
-		return slices.ContainsFunc(other.Holdings.Moves.Adopted, func(from format.LaneSlot) bool { return from.Lane == l.Lane })
+		return other.Lane != l.Lane && slices.ContainsFunc(other.Holdings.Moves.Adopted, func(from format.LaneSlot) bool { return from.Lane == l.Lane })
 	}
 	return len(l.Holdings.Partitions) == 0 && s.hasPartitions() && (l.moves() || slices.ContainsFunc(s.Lanes, hasAdopted))
 }

@@ -131,7 +131,7 @@ func (s *State) apply(segment *format.Segment) error {
 	if err := s.applyMoves(segment.Upkeep); err != nil {
 		return err
 	}
-	return s.place(segment.Placement)
+	return s.place(segment)
 }
 
 func (s *State) applyRun(run *format.Run, from int32) error {
@@ -175,7 +175,8 @@ func (s *State) applyShardRecord(r format.ShardRecord) error {
 	return nil
 }
 
-func (s *State) place(placement format.Placement) error {
+func (s *State) place(segment *format.Segment) error {
+	placement := segment.Placement
 	if placement.CatalogSlots == 0 {
 		return nil
 	}
@@ -183,7 +184,13 @@ func (s *State) place(placement format.Placement) error {
 		return format.Damaged("repeats the catalog up to slot %d", placement.CatalogSlots)
 	}
 	s.CatalogSlots, s.Version = placement.CatalogSlots, max(s.Version, placement.Version)
-	for _, p := range placement.Partitions {
+	plain, own := segment.SplitPlacement()
+	if own != nil {
+		if err := s.adopt(*own); err != nil {
+			return err
+		}
+	}
+	for _, p := range plain {
 		if s.partitions[p] != nil {
 			return format.Damaged("places partition %v a second time", p)
 		}

@@ -74,7 +74,9 @@ func (o *Owner) Place(p format.Placement) {
 	}
 	draft := &o.draft.placement
 	draft.CatalogSlots, draft.Version = p.CatalogSlots, p.Version
-	draft.Partitions = append(draft.Partitions, p.Partitions...)
+	for _, partition := range p.Partitions {
+		draft.Add(partition, p.FirstEpochs[partition.Topic])
+	}
 	draft.Shards = append(draft.Shards, p.Shards...)
 	draft.Dropped = append(draft.Dropped, p.Dropped...)
 }
