@@ -57,6 +57,7 @@ func (n *Node) backend(table *routes.Table) api.Backend {
 	}
 	return api.Backend{
 		Appender:          n.forwarder,
+		AwaitLinks:        n.forwarder.AwaitLinks,
 		Reader:            n.reads,
 		ReadMeter:         &reading.Meter{Router: n.reads, AsOwner: n.metrics.sentAsOwner, AsMember: n.metrics.sentAsMember},
 		RecordDeleter:     &n.owners,

@@ -18,6 +18,28 @@ To refuse it fails a good producer in the second, whenever two of its events are
 **Nor can a server prevent the retry, or steer it.** The client retries a broken connection without asking anyone. It would choose the same partition again only if Metadata gave just one a leader whose id is not negative.
 All its unkeyed events would then go to that one. Its keyed events would need a second leader, and [several leaders lose events](l9-kafkajs-one-leader.md).
 
-What nodes can do, they do: KafkaJS is [never nudged](../whom-to-refuse.md), and a node that stops takes all of a request or none. **No fix is left to try.**
+What nodes can do, they do: KafkaJS is [never nudged](../whom-to-refuse.md), and a node that stops takes all of a request or none.
 
-**Test.** `TestAnEventThatIsSentAgainToAnotherPartitionIsStoredOnce` is expected to fail, as `kafkajs-unkeyed-duplicates`.
+## A refusal that makes the client tell
+
+The proof leaves out a fourth answer: an error that may be retried. The client then deals the events on, and in the end to their first partition. There the sequence tells the two histories apart.
+Dealing in turn keeps each batch whole, so its digest is the same in every partition.
+
+**The fix.** A request of idempotent KafkaJS with unkeyed events is compared if, within the last minute, its connection's last request was left in doubt or stored in part, or some node has failed and the connection has had no ack.
+The node asks the topic's owners for the digest of that producer's last batch in each partition. A batch that matches another partition's, and not its own, gets REQUEST_TIMED_OUT with all its request.
+One that comes to the same partition again is taken, since its application has chosen that one. An orderly stop starts no comparison.
+
+In a trial with the real client and eight partitions, a node was killed before its ack was read. Before, both events of that send were stored twice, and two later sends failed as out of order. Now all were stored once, with no error.
+
+**The cost.** Such a request waits for one more round trip to the store, and is refused if an owner of the topic stays silent for 5 s. The client has five retries, so a send that needs more to come round fails, though it is stored.
+That can also befall a new send whose events equal the last one's, just after a fault.
+
+**What is left.**
+
+- A connection that merely breaks, or a node that has started since the failure. The same bytes come from a producer that connects for each send of one value, and comparing those would fail sends with nothing wrong.
+- A later send that is acknowledged before the retry. Comparing for longer would keep refusing a producer that has few distinct values.
+- A batch that mixes keyed and unkeyed events, since a retry parts them, and a partition whose last batch has the same events anyway.
+- An owner of an earlier build, which tells no digest.
+
+**Tests.** `TestAnEventThatKafkaJSDealsAgainAfterAFaultIsStoredOnce` and `TestANewEventOfKafkaJSThatIsLikeTheLastIsStored`.
+`TestAnEventThatKafkaJSDealsAgainAfterABrokenConnectionIsStoredOnce` is expected to fail. It replaces a test of one lane, which no fix at the front could pass.

@@ -190,19 +190,3 @@ func TestALaterBatchThatWasGivenUpBeforeACommitJoinsNoLaterTransaction(t *testin
 		}
 	})
 }
-
-// KafkaJS keeps its connections through an abort, and lets its next send overtake one that has failed. Sarama 1.38 cannot retry at all.
-func TestTheBatchAfterAnAbortIsTakenAtItsFirstTry(t *testing.T) {
-	virtual.Run(t, func(t *testing.T, c *virtual.Cluster) {
-		p := startPayer(t, c)
-		p.add(0)
-		p.write(0, 0, nil)
-		p.end(kgo.TryAbort, nil)
-		p.add(0)
-		if code, err := p.produce(0, 1); err != nil || code() != 0 {
-			known.Shows(t, "kafkajs-overlapping-sends", "it has to be sent again")
-			known.Shows(t, "old-sarama-after-an-abort", "it has to be sent again")
-		}
-		p.write(0, 1, nil)
-	})
-}

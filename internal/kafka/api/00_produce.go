@@ -83,6 +83,8 @@ type produce struct {
 	inflatingSince instant
 	// stamps says that some of them have LogAppendTime, and outOfMemory that no more can be recompressed.
 	stamps, outOfMemory bool
+	// compared says that it is to wait for [produce.checkRedealt].
+	compared bool
 }
 
 // A producePartition is one batch of a request. It is the [lane.Waiter] of its append.
@@ -91,6 +93,8 @@ type producePartition struct {
 	produce *produce
 	// originalTime is a retry's append time: see 00_produce_rewrite.go.
 	originalTime int64
+	// keyless says that some event of the batch has no key.
+	keyless bool
 }
 
 var producePool = sync.Pool{New: func() any { return new(produce) }}
@@ -102,7 +106,7 @@ func (c *call) Ready() bool {
 		return false
 	}
 	c.decoded = producePool.Get().(*produce)
-	return c.decoded.decode(c, body) == nil && !c.decoded.mayWait(c.conn.server)
+	return c.decoded.decode(c, body) == nil && !c.decoded.mayWait(c.conn.server) && !c.decoded.mayBeRedealt(c)
 }
 
 func (p *produce) submitAtOnce(c *call) {
@@ -128,7 +132,7 @@ func (s *Server) startProduce(c *call, body []byte) error {
 		}
 	}
 	finder := c.conn.cachedTopicFinder(auth.Write)
-	if p.mayWait(s) {
+	if p.compared = p.mayBeRedealt(c); p.mayWait(s) {
 		ctx, cancel := c.conn.storeContext()
 		defer cancel()
 		finder.ctx, finder.refreshed = ctx, false
@@ -178,6 +182,11 @@ func (p *produce) submit(c *call, finder *topicFinder) {
 		}
 	}
 	p.refuseSurplus()
+	if p.compared {
+		if err := p.checkRedealt(c.conn.ctx); err != nil {
+			p.refuseAll(err)
+		}
+	}
 	if err := p.conn.route.RouteAppends(&p.route, p.appends); err != nil {
 		p.refuseAll(err)
 	}
@@ -226,6 +235,7 @@ func (p *produce) accept(partition *producePartition, topic *catalog.Topic) erro
 		return err
 	}
 
+	partition.keyless = contents.Keyless
 	a := lane.Append{Partition: try.Partition, Digest: digest, Waiter: partition}
 	if a.Batch, err = p.applySettings(valid, contents, topic); err != nil {
 		if err == errNoRoom || !valid.Idempotent() {
@@ -427,7 +437,7 @@ func (p *produce) forbidden() error {
 
 func (p *produce) joinTransaction(a *lane.Append) {
 	a.TransactionalID, a.RaisesEpochs = p.transactionalID, p.call.version >= wire.ProduceRaisesEpochsVersion
-	if a.Sender.Connected = p.conn.transactingSince; p.client.ClosesAfterAbort() {
+	if a.Sender.Connected = p.conn.sentSince(a); p.client.ClosesAfterAbort() {
 		p.conn.server.transactors.join(p.conn, a.Batch.ProducerID())
 	}
 }

@@ -59,7 +59,7 @@ func (s *Server) coordinatorOf(ctx context.Context, kind int8, key string) kmsg.
 		named, ok := s.backend.Coordinators.Coordinator(ctx, key)
 		var told wire.Broker
 		if ok {
-			told, ok = connOf(ctx).route.Coordinator(named, key, kind == groupCoordinator, s.now())
+			told, ok = connOf(ctx).route.Coordinator(callOf(ctx).request(), named, key, kind == groupCoordinator, s.now())
 		}
 		if ok {
 			c.NodeID, c.Host, c.Port, c.ErrorMessage = told.ID, told.Host, told.Port, s.deputyNote(named, key)

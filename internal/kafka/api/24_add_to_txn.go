@@ -55,10 +55,12 @@ func (s *Server) addPartitionsToTxn(c *call, req *kmsg.AddPartitionsToTxnRequest
 	attempt := func() shard.Pending[struct{}] {
 		return ifAllowedID(caller, auth.Write, add.ID, c.transactions().Add, add)
 	}
-	knowsFenced := req.Version >= fencedVersion
+	knowsFenced, appendsHere := req.Version >= fencedVersion, c.request().HasOneLeader()
 	replyAfterRepeats(c, attempt, func(_ struct{}, err error) kmsg.Response {
 		if refused {
 			err = kerr.OperationNotAttempted
+		} else if err == nil && appendsHere {
+			c.conn.noteAdded(add.From.ProducerID, add.Places)
 		}
 		code := c.conn.transactionCode(err, knowsFenced)
 		for _, topic := range resp.Topics {

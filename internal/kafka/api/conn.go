@@ -45,6 +45,7 @@ type conn struct {
 
 	groupState
 	transactionState
+	redeals redeals
 }
 
 func (s *Server) open(accepted *transport.Conn) transport.Protocol {

@@ -40,6 +40,8 @@ type Backend struct {
 	RecordDeleter     RecordDeleter
 	ProducerIDs       ProducerIDs
 	ProducerDescriber ProducerDescriber
+	// AwaitLinks waits briefly until this node can tell the partitions' owners how new a batch is. It may be nil.
+	AwaitLinks func([]format.Partition)
 
 	// The catalog.
 	Topics Topics

@@ -105,6 +105,8 @@ func replyAfterRepeats[Answer any](c *call, attempt func() shard.Pending[Answer]
 type transactionState struct {
 	// transactingSince is before any of its transactional requests reached this machine. It belongs to the reader.
 	transactingSince time.Time
+	// added is for [conn.sentSince].
+	added addedPartitions
 	// renewed is for [conn.renew].
 	renewed atomic.Pointer[part.Connection]
 	// transactor is its place among the server's [transactors].

@@ -436,6 +436,20 @@ var table = []workaround{
 		code: "kafka/steer/one_leader.go", journal: "bugs/l9-kafkajs-one-leader.md",
 	},
 	{
+		name: "one-connection", affects: []releases{kafkaJS.all(), sarama.all()},
+		problem: "After an abort, a batch on an old connection is refused once. KafkaJS then lets its next `send` go first, and Sarama 1.38 fails the transaction.",
+		remedy: "One node leads every partition and coordinates the client's transactions, so a batch follows AddPartitionsToTxn on one connection, and is not refused. " +
+			"Of Sarama, that is for a release before 1.41 whose `Version` is 2.4 or later.",
+		code: "kafka/api/added_partitions.go", journal: "bugs/kafkajs-overlapping-sends.md",
+	},
+	{
+		name: "redealt-events", affects: []releases{kafkaJS.all()},
+		problem: "A producer deals events with no key to other partitions at each attempt, so even with idempotence a retry looks new.",
+		remedy: "After a node has failed, or a request was left in doubt, a batch with the events that its producer last stored in another partition gets REQUEST_TIMED_OUT. " +
+			"It is taken when its turn comes back to that partition. With many partitions the `send` may run out of retries first.",
+		code: "kafka/api/00_produce_redealt.go", journal: "bugs/kafkajs-unkeyed-duplicates.md",
+	},
+	{
 		name: "stand-in", affects: []releases{aiokafka.all()},
 		problem: "If a partition has no leader, a producer drops a batch that has waited for 40 s. An idempotent one then gets OUT_OF_ORDER_SEQUENCE_NUMBER there until it is restarted.",
 		remedy:  "For a client that asks for Metadata v5 or less and does not name its software, the node that answers leads such a partition. It refuses the batch, and the client tries again.",

@@ -73,6 +73,9 @@ func (t *Table) Nodes() steer.Nodes {
 		if routing.IsShunned(m) {
 			nodes.Shunned = append(nodes.Shunned, m.Broker)
 		}
+		if m.Condition == format.Leaving {
+			nodes.Leaving = append(nodes.Leaving, m.Broker)
+		}
 	}
 	maps := view.OnlyMaps()
 	for lane, route := range view.Lanes {

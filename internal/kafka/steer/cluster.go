@@ -47,6 +47,8 @@ type Nodes struct {
 	// Silent are the ids of nodes that dropped out of Brokers without closing their connections, or that clients cannot reach.
 	// Shunned are those of them that have said so themselves.
 	Silent, Shunned []int32
+	// Leaving are the ids of nodes that are stopping in good order.
+	Leaving []int32
 	// Crews has one for each lane that has partitions.
 	Crews []Crew
 	// LeaderEpoch is -1 for a partition that is not known.

@@ -137,7 +137,7 @@ func (r *routedConsumer) strays(p format.Partition, _ format.LaneID) (time.Durat
 		return 0, false
 	}
 	if r.routes.routes == nil {
-		if r.routes = r.conn.mapFor(r.Request); r.LooksLikeKafkaJS() {
+		if r.routes = r.conn.mapFor(r.Request); r.HasOneLeader() {
 			r.routes.atOneLeader = r.conn.oneLeader(r.routes.client).ID == r.conn.Cluster.Self().ID
 		}
 	}

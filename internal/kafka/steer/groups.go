@@ -24,7 +24,10 @@ func (c *directConn) someNodeRefuses() bool {
 	})
 }
 
-func (c *directConn) Coordinator(named wire.Broker, key string, isGroup bool, now instant) (wire.Broker, bool) {
+func (c *directConn) Coordinator(r compat.Request, named wire.Broker, key string, isGroup bool, now instant) (wire.Broker, bool) {
+	if !isGroup && r.HasOneLeader() { // one connection then shows which of its batches were sent after an abort
+		return c.oneLeader(c.mapFor(r).client), true
+	}
 	return named, !isGroup || !c.awaitsOwner(named, key, now)
 }
 

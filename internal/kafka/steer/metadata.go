@@ -101,7 +101,7 @@ func (c *directConn) viewFor(q MetadataQuery, own clientMap, living []wire.Broke
 	} else if !q.OnlyOwners && c.keepsNoLeader(q.Body) {
 		view.standIns = c.standInsFor(own.client, living)
 	}
-	if q.LooksLikeKafkaJS() { // its consumers too, since nothing tells them from its producers before they have Metadata
+	if q.HasOneLeader() { // its consumers too, since nothing tells them from its producers before they have Metadata
 		view.only = new(c.oneLeader(own.client))
 	}
 	return view

@@ -42,7 +42,7 @@ type Router interface {
 	RedirectRead(f *FetchRoute, read *lane.Read) Redirect
 
 	// Coordinator takes the node that the cluster names for a group or a transactional id, and returns the broker to tell the client of, if any.
-	Coordinator(named wire.Broker, key string, isGroup bool, now instant) (_ wire.Broker, ok bool)
+	Coordinator(r compat.Request, named wire.Broker, key string, isGroup bool, now instant) (_ wire.Broker, ok bool)
 	// RedirectsMember reports whether to refuse a heartbeat that could be served, so that its member looks for its coordinator.
 	RedirectsMember(group string, now instant) bool
 	// CoordinatorError takes the outcome of a request to a coordinator, and returns the one to give.

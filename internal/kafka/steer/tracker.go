@@ -42,6 +42,8 @@ type nodeSnapshot struct {
 	awaySince, backAt instant
 	// aliasedUntil is when all nodes' Metadata will have dropped the alias for the last node that was silent for more than a stall.
 	aliasedUntil instant
+	// failedAt is when a node last dropped out that had not said it was stopping, or 0.
+	failedAt instant
 	// absences are those that have not ended, oldest first.
 	absences []absence
 	// recent are the brokers that have been listed within LingerTime.
@@ -175,16 +177,25 @@ func (k *Tracker) LastDeparture() (at instant, ok bool) {
 	return absences[len(absences)-1].since, true
 }
 
+// FailedSince reports whether some node has died, frozen or been cut off since a time.
+func (k *Tracker) FailedSince(at instant) bool {
+	failedAt := k.current.Load().failedAt
+	return failedAt != 0 && failedAt >= at
+}
+
 // next takes the brokers that were in the first reply to Metadata, if there has been one.
 func (k *Tracker) next(now instant, firstListed *[]wire.Broker) *nodeSnapshot {
 	nodes := k.routes.Nodes()
-	next := nodeSnapshot{at: now, crews: nodes.Crews, aliasedUntil: k.last.aliasedUntil}
+	next := nodeSnapshot{at: now, crews: nodes.Crews, aliasedUntil: k.last.aliasedUntil, failedAt: k.last.failedAt}
 	k.retire(nodes.Crews, now)
 	present := nodes.present()
 	absences := slices.Clone(k.last.absences)
 	for _, b := range k.present {
 		if !hasID(present, b.ID) {
 			absences = append(absences, k.begin(b, now, slices.Contains(nodes.Shunned, b.ID)))
+			if !slices.Contains(nodes.Leaving, b.ID) {
+				next.failedAt = now
+			}
 		}
 	}
 	for _, a := range absences {

@@ -436,7 +436,7 @@ func TestAProducerWithAnOpenPartIsRecalledFromItsSpillAndNeverForgotten(t *testi
 	_, err := work.Spill(t.Context(), limits, -1)
 	s.must(err)
 	roll := ProducerListing{Partition: payments, MaxOthers: 1}
-	if owner.DescribeProducers(&roll); !slices.Equal(roll.Producers, []Enrolled{{7, 0, -1, -1, 0}}) {
+	if owner.DescribeProducers(&roll); !slices.Equal(roll.Producers, []Enrolled{{7, 0, -1, -1, 0, 0}}) {
 		t.Fatalf("its producers are %+v", roll)
 	}
 	s.wantOffset(owner.finish(owner.transact(0, 1)), 1)

@@ -125,17 +125,3 @@ func TestALateRetryOfLibrdkafkasIsFoundThoughLaterBatchesHaveOlderTimestamps(t *
 	s.wantOffset(send(1, true), batches+1)
 	s.wantOffset(send(0, false), batches)
 }
-
-// KafkaJS gives an event with no key to the next partition at each attempt. The owner cannot tell this from a
-// producer that heard its ack, and then had the same event again: see journal/bugs/kafkajs-unkeyed-duplicates.md.
-func TestAnEventThatIsSentAgainToAnotherPartitionIsStoredOnce(t *testing.T) {
-	s, next := newStage(t), format.Partition{Topic: payments.Topic, Index: 1}
-	owner := s.found()
-	owner.Place(format.Placement{CatalogSlots: 2, Partitions: []format.Partition{next}, Version: format.Newest})
-	owner.flush()
-	s.wantOffset(owner.commit(0), 0)
-	again := owner.finish(owner.sendTo(next, 7, 0, 0, 1))
-	if s.wantOffset(again, 0); owner.state.Partition(next).End == 1 {
-		known.Shows(t, "kafkajs-unkeyed-duplicates", "both partitions have the event")
-	}
-}

@@ -16,6 +16,7 @@ const ProducersService mesh.Service = "driftlog-roll"
 type producerListing struct {
 	Partition format.Partition
 	MaxOthers int
+	Only      *int64 `json:",omitempty"`
 	Producers []lane.Enrolled
 	Failure   Failure
 }
@@ -32,7 +33,7 @@ func (o *Owners) describeProducersHere(ctx context.Context, listings []*lane.Pro
 func (o *Owners) describeProducersAt(ctx context.Context, owner *format.Statement, listings []*lane.ProducerListing) {
 	var question, answer []producerListing
 	for _, r := range listings {
-		question = append(question, producerListing{Partition: r.Partition, MaxOthers: r.MaxOthers})
+		question = append(question, producerListing{Partition: r.Partition, MaxOthers: r.MaxOthers, Only: r.Only})
 	}
 	err := o.Mesh.Ask(ctx, owner, ProducersService, question, &answer)
 	for i, r := range listings {
@@ -46,7 +47,7 @@ func (o *Owners) describeProducersAt(ctx context.Context, owner *format.Statemen
 func (o *Owners) DescribeProducersForPeer(ctx context.Context, asked []producerListing) ([]producerListing, error) {
 	listings := make([]lane.ProducerListing, len(asked))
 	for i, r := range asked {
-		listings[i] = lane.ProducerListing{Partition: r.Partition, MaxOthers: r.MaxOthers}
+		listings[i] = lane.ProducerListing{Partition: r.Partition, MaxOthers: r.MaxOthers, Only: r.Only}
 	}
 	o.describeProducersHere(ctx, pointers(listings))
 	for i, r := range listings {

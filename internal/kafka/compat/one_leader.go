@@ -1,0 +1,21 @@
+package compat
+
+import "github.com/twmb/franz-go/pkg/kmsg"
+
+// HasOneLeader reports whether the request may be from a client that is told of one node for all its partitions, and for its transactions.
+// Those are KafkaJS, and Sarama before 1.41 if it names itself: a later one that does so asks for newer versions.
+func (r Request) HasOneLeader() bool {
+	greeting := r.greetingVersion()
+	kafkaJS, sarama := greeting == -1 || greeting == 2, greeting == 3 && !r.notSarama.Load()
+	switch r.Key {
+	case kmsg.Metadata:
+		return r.LooksLikeKafkaJS() || sarama && r.Version == 7
+	case kmsg.Fetch:
+		return r.LooksLikeKafkaJS() || sarama && r.Version == 11
+	case kmsg.FindCoordinator:
+		return kafkaJS && r.Version == 2 || sarama && r.Version == 1
+	case kmsg.AddPartitionsToTxn:
+		return kafkaJS && r.Version == 1 || sarama && r.Version == 0
+	}
+	return false
+}
