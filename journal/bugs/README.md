@@ -221,3 +221,8 @@ T transactions, H a hang, S security, M memory, P a promise of time, and C a tes
 | [costly-patterns](costly-patterns.md) | Many patterns held up a shard's other groups |
 | [answers-kept-in-an-outage](answers-kept-in-an-outage.md) | Answers that nobody waited for were kept through an outage |
 | [decoy-salts](decoy-salts.md) | A stranger could tell which users exist |
+| [late-commit-at-deputy](late-commit-at-deputy.md) | A commit that a deputy had held replaced a later one |
+| [kafka-python-stops](kafka-python-stops.md) | kafka-python sends nothing after a delivery timeout |
+| [old-sarama-idempotent](old-sarama-idempotent.md) | Idempotent Sarama 1.38 fails events when it retries |
+| [kafkajs-no-coordinator](kafkajs-no-coordinator.md) | KafkaJS stops if it cannot ask for its coordinator |
+| [librdkafka-own-epoch](librdkafka-own-epoch.md) | librdkafka can still deadlock with a leader epoch of its own |
