@@ -83,7 +83,7 @@ var lossMutants = []mutant{
 	},
 	{
 		name: "L9: tell KafkaJS of several leaders", file: "kafka/steer/metadata.go", likeliest: "./internal/kafka/api",
-		text:     "if q.LooksLikeKafkaJS() {",
+		text:     "if q.HasOneLeader() {",
 		with:     "if false {",
 		caughtBy: "TestKafkaJSIsToldOfOneLeaderForEverything",
 	},

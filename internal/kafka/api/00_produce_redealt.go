@@ -14,12 +14,12 @@ import (
 	"driftlog/internal/timing"
 )
 
-// KafkaJS deals events with no key to the next partitions at each attempt, so a retry has a stored batch in another partition, with that one's
+// A client that [compat.Request.DealsAfresh] gives events with no key to the next partitions at each attempt, so a retry has a stored batch in another partition, with that one's
 // sequence. After a fault, a request that repeats its producer's newest batch of another partition is refused, and may be sent again.
-// Once the turn comes back to that partition, the sequence tells a retry from new events. See journal/bugs/kafkajs-unkeyed-duplicates.md.
+// Once the turn comes back to that partition, the sequence tells a retry from new events.
 
 const (
-	// redealTime is for how long after a fault a retry is looked for: KafkaJS's timeout, and all its pauses.
+	// redealTime is for how long after a fault a retry is looked for: that client's timeout, and all its pauses.
 	redealTime = time.Minute
 	// redealPatience is for the owners to answer. It outlasts a takeover.
 	redealPatience = 5 * time.Second
@@ -48,7 +48,7 @@ type redeal struct {
 
 // noteForRedeals is for each reply.
 func (p *produce) noteForRedeals(failed bool, now instant) {
-	if !p.client.LooksLikeKafkaJS() {
+	if !p.client.DealsAfresh() {
 		return
 	}
 	r := &p.conn.redeals
@@ -64,9 +64,9 @@ func (p *produce) noteForRedeals(failed bool, now instant) {
 	}
 }
 
-// mayBeRedealt reports whether the request may be KafkaJS's retry of one whose ack a fault has kept from it.
+// mayBeRedealt reports whether the request may be the retry of one whose ack a fault has kept from it.
 func (p *produce) mayBeRedealt(c *call) bool {
-	if !c.request().LooksLikeKafkaJS() || len(p.partitions) == 0 {
+	if !c.request().DealsAfresh() || len(p.partitions) == 0 {
 		return false
 	}
 	if b := batch.First(p.partitions[0].Records); b == nil || !b.Idempotent() || b.LeaderEpoch() != 0 {

@@ -19,3 +19,6 @@ func (r Request) HasOneLeader() bool {
 	}
 	return false
 }
+
+// DealsAfresh is true of a Produce that may be from KafkaJS, which runs its partitioner again at each attempt: see journal/bugs/kafkajs-unkeyed-duplicates.md.
+func (r Request) DealsAfresh() bool { return r.LooksLikeKafkaJS() }
