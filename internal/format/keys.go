@@ -17,7 +17,7 @@ import (
 //	greeters/ID                              the oldest clients that it has met    only hints
 //	members/NODE, knock                      who is alive                          only hints
 //	epochs/LANE/EPOCH                        open records                          kept forever
-//	milestones/LANE/~EPOCH/~SLOT             how far the lane has come             the newest two are kept
+//	milestones/LANE-~EPOCH-~SLOT             how far the lane has come             the newest two are kept
 //	transactional/LANE                       the lane needs others                kept forever
 //	segments/LANE/EPOCH/SLOT                 segments and seals                    closing seals are kept forever
 //	segments/trials/NODE                     a node's trial of the store           deleted at once

@@ -46,7 +46,8 @@ func tearATransaction(t *testing.T, lane string) {
 	whole := t.TempDir()
 	must(t, os.CopyFS(whole, os.DirFS(bucket)))
 	takeLaneFrom := func(copied string) {
-		for _, kind := range []string{"milestones", "epochs", "segments", "checkpoints", "checkpoint-parts", "packs"} {
+		must(t, os.RemoveAll(filepath.Join(bucket, format.MilestonesPrefix))) // which may be older than any lane
+		for _, kind := range []string{"epochs", "segments", "checkpoints", "checkpoint-parts", "packs"} {
 			must(t, os.RemoveAll(filepath.Join(bucket, kind, lane)))
 			if err := os.Rename(filepath.Join(copied, kind, lane), filepath.Join(bucket, kind, lane)); !os.IsNotExist(err) {
 				must(t, err)

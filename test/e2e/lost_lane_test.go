@@ -78,7 +78,7 @@ func TestVerifyPassesALostLaneOnlyOnceAllItsEventsAreBack(t *testing.T) {
 
 // chainKeys are the open record and the committed segments of a cluster that has had one owner, in order.
 func (c *shortCatalog) chainKeys() []string {
-	milestones, err := filepath.Glob(filepath.Join(c.bucket, format.LaneMilestonesPrefix(0), "*", "*"))
+	milestones, err := filepath.Glob(filepath.Join(c.bucket, format.LaneMilestonesPrefix(0)+"*"))
 	if err != nil || len(milestones) == 0 {
 		c.t.Fatalf("there is no milestone: %v", err)
 	}
