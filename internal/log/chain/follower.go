@@ -47,6 +47,8 @@ type Follower struct {
 	offered format.Position
 	// witnessed is the slot after the newest that some node has seen committed by other means.
 	witnessed format.Position
+	// unlisted says that the store has not listed the slots when asked, which is not waited for twice.
+	unlisted bool
 	// endSeen is where the last CatchUp stopped, if that slot and the next few were all empty.
 	endSeen format.Position
 }

@@ -122,6 +122,7 @@ func (f *Follower) lost(key string) error {
 func (f *Follower) readLast(ctx context.Context, listing store.Result, from format.Position) error {
 	objects, err := listing.Listing()
 	if errors.Is(err, store.ErrGivenUp) {
+		f.unlisted = true
 		return f.visit(ctx, unlistedSlots, f.probeRequest, false)
 	}
 	for _, object := range slices.Backward(objects) {

@@ -112,6 +112,9 @@ func (f *Follower) survey(ctx context.Context, near bool) error {
 	milestone := FindMilestone(ctx, f.client, f.lane)
 	past := slotsFromRequest(f.lane, f.next())
 	past.Limit, past.Impatient = maxLead+witnessSlots, true // more than one takeover's seals
+	if f.unlisted {
+		return errors.Join(f.visit(ctx, unlistedSlots, f.probeRequest, false), f.heed(milestone))
+	}
 	later, unread := f.client.Start(ctx, past), f.next()
 	if near {
 		if err := f.visit(ctx, witnessSlots, f.probeRequest, false); err != nil {

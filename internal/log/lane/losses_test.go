@@ -11,6 +11,7 @@ import (
 	"driftlog/internal/log/chain"
 	"driftlog/internal/log/fold"
 	"driftlog/internal/store"
+	"driftlog/test/known"
 )
 
 func (s *stage) objects() map[string][]byte {
@@ -141,5 +142,21 @@ func TestWhatIsAcknowledgedInAnEmptiedBucketIsThereOnceTheRestIsBack(t *testing.
 	for key, object := range backup {
 		s.must(s.bucket.Put(t.Context(), key, [][]byte{object}))
 	}
+	s.wantEnd(s.successor(), 2)
+}
+
+func TestALaneWhoseNewestCheckpointIsDamagedIsTakenOverFromTheOlder(t *testing.T) {
+	s := newStage(t)
+	owner := s.found()
+	for sequence := range int32(2) {
+		owner.commit(sequence)
+		owner.checkpoint()
+	}
+	newest := format.CheckpointKey(0, owner.State().Next)
+	s.must(s.bucket.Put(t.Context(), newest, [][]byte{[]byte("damaged")}))
+	if _, err := s.tryTakeOver(fold.NewFollower(s, 0)); errors.Is(err, format.ErrDamaged) {
+		known.Shows(t, "lane-lost-for-good", "the takeover gives: %v", err)
+	}
+	s.must(s.bucket.Delete(t.Context(), []string{newest}))
 	s.wantEnd(s.successor(), 2)
 }
