@@ -15,7 +15,12 @@ const (
 	// blockLife keeps ids in the order of their age. A new producer's is then above those that
 	// partitions have spilled, and they need not ask the store whether they have met it.
 	blockLife = 5 * time.Minute
+	// A block's number is at least the time since firstBlockAt, in blockIntervals. So a cluster that is restored from
+	// a copy does not give out the ids that the original has given since.
+	blockInterval = 100 * time.Millisecond
 )
+
+var firstBlockAt = time.Date(2026, time.January, 1, 0, 0, 0, 0, time.UTC)
 
 // ProducerIDs hands out ids from blocks that it claims in the store. Claims are never deleted, and each has a copy,
 // so no id is given out twice, whatever happens to the node or to any one object.
@@ -63,6 +68,7 @@ func claimBlock(ctx context.Context, client store.Client) (int64, error) {
 	if err != nil {
 		return 0, err
 	}
+	block = max(block, int64(client.Time().Sub(firstBlockAt)/blockInterval))
 	for spread := int64(1); ; spread = min(4*spread, 256) {
 		nonce := format.NewNonce()
 		block += 1 + int64(nonce[0])%spread
