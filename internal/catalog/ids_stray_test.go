@@ -8,13 +8,14 @@ import (
 )
 
 func TestAFoldersMarkerAmongTheClaimsStopsNoProducer(t *testing.T) {
+	const newest = 1 << 40 // ahead of the clock
 	bucket := driver.NewMemory()
-	for _, key := range []string{format.IDBlocksPrefix, format.IDBlockKey(7)} {
+	for _, key := range []string{format.IDBlocksPrefix, format.IDBlockKey(newest)} {
 		if err := bucket.Put(t.Context(), key, nil); err != nil {
 			t.Fatal(err)
 		}
 	}
-	if id, err := NewProducerIDs(driver.NewDriver(bucket, driver.DriverOptions{})).NewProducerID(t.Context()); id != 8*idsPerBlock {
+	if id, err := NewProducerIDs(driver.NewDriver(bucket, driver.DriverOptions{})).NewProducerID(t.Context()); id != (newest+1)*idsPerBlock {
 		t.Errorf("the id is %d: %v", id, err)
 	}
 }
