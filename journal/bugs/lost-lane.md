@@ -23,6 +23,8 @@ The same test found that `verify` called the empty markers of folders, which som
 **The second fix was too narrow as well.** The witness was written once in an epoch, after the first commit, so it proved only the first slots.
 A third independent test put back just what `verify` named, and had offset 0 acknowledged again in six runs of six. So did a slow restore beside a running node, in two of two.
 
+A fourth test found the same of a stopped cluster's copy that ended three keys early: `verify` passed it, and up to a third of its events were gone.
+
 **Fix.** [Milestones](../milestones.md) replace `opened/LANE`, which no release wrote. That page has the options and the cost.
 
 **Tests.** `TestVerifyPassesALostLaneOnlyOnceAllItsEventsAreBack` and `TestALaneThatIsRestoredSlowlyBesideANodeIsTakenOnlyOnceItIsWhole`, on real processes.
