@@ -51,6 +51,7 @@ typedef Records {
 }
 Records memory, store;
 bool moved_on; /* only in memory: an Add has come since the last outcome */
+bool knows_carrier; /* only in memory: which connection brought the last EndTxn */
 bool has_moved;
 byte w;        /* scratch */
 
@@ -73,7 +74,7 @@ inline commit_records() {
 
 inline move() {
 	copy(memory, store);
-	has_moved = true;
+	has_moved = true; knows_carrier = false;
 #ifdef WITHOUT_REFUSING_IN_DOUBT
 	moved_on = true
 #else
@@ -106,7 +107,7 @@ inline end_txn() {
 	memory.aborted = memory.aborted | (wish == ABORT -> memory.listed : 0);
 	memory.epoch = (is_tv2 -> txn + 1 : 0);
 	memory.last = wish; memory.listed = 0; memory.added = 0;
-	moved_on = false
+	moved_on = false; knows_carrier = true
 }
 
 inline answer_end() {
@@ -168,6 +169,10 @@ active proctype Rest() {
 		:: skip
 		fi
 	}
+	/* A late copy of the first transaction's Add. Whoever knows the carrier refuses it. Any other owner asks for a repeat, which never comes. */
+#ifdef WITHOUT_CHALLENGING_ADDS
+	:: d_step { !is_tv2 && memory.last != 0 && !knows_carrier -> moved_on = true; memory.added = (bit(0) | bit(1)) & ~memory.unswept }
+#endif
 	:: d_step { is_writing -> wish = ABORT }
 	:: d_step { is_writing && (txn == 0 -> has(acked, FIRST) : has(acked, NEXT) || writes[NEXT] == 0) -> wish = COMMIT }
 	:: d_step { txn == 0 && wish == COMMIT -> wish = ABORT }

@@ -23,6 +23,7 @@ All that a coordinator keeps only in memory, and what a successor does without i
 |---|---|
 | whether an Add has come that recorded nothing | It assumes none, and refuses. |
 | the connection that carried the last EndTxn | It distrusts all that exist. |
+| an Add that it has put off to see whether it is late | It puts the repeat off too. |
 | the nonce of sweeps under way | It draws another, and sweeps again. |
 | waiting requests | Their clients ask again. |
 | deadlines, and which parts have been checked | It works them out from the parts' records, and checks again. |
@@ -60,7 +61,7 @@ the store and the request are the same in both. One of the two must get the wron
 It was so before when the Add was lost on its way, dropped after a pause, or refused for a missing topic. The last two are mended: the shard now takes note of such an Add, and a node repeats one that meets a move.
 It is new when the coordinator is replaced before the Add is stored. The fault runs have such a client, so their checker now expects that one symptom, where the history shows the lost Add and a fault.
 
-As on Kafka, a stray copy of the committed transaction's own Add still passes for a new transaction's, if it reaches a new owner before the abort does. See [late-after-commit](late-after-commit.md#what-is-left).
+A stray copy of the committed transaction's own Add passed for a new transaction's at a new owner. That is [fixed too](reversed-by-a-late-add.md).
 
 ## During an upgrade
 

@@ -22,6 +22,7 @@
 // # Where to start
 //
 //	requests.go     what producers ask; places.go is what they add, and its sweeps
+//	challenge.go    how a new owner tells an Add from a late copy
 //	doom.go         a transaction that has lost a batch
 //	parts.go        what parts' owners say, and are told
 //	machine.go      one shard's ids, their deadlines and their expiry; records.go is what it stores

@@ -116,9 +116,10 @@ type id struct {
 	// nonce is in the sweeps that count.
 	nonce uint64
 	// movedOn says that an AddRequest has come since the last outcome, even if it added nothing.
-	movedOn bool
-	waiters []*waiter
-	wake    time.Duration // nothing is due before this
+	movedOn   bool
+	challenge challenge
+	waiters   []*waiter
+	wake      time.Duration // nothing is due before this
 }
 
 // A waiter is a request that waits for other nodes.

@@ -17,6 +17,8 @@ type AddRequest struct {
 	ID     string
 	From   Epoch
 	Places []part.Place // sorted
+	// SentOnce says that the producer would not repeat the request, and never follows a commit with its abort.
+	SentOnce bool
 }
 
 func (r AddRequest) apply(m *machine, ticket shard.Ticket, on part.Connection) error {
@@ -26,6 +28,9 @@ func (r AddRequest) apply(m *machine, ticket shard.Ticket, on part.Connection) e
 		return err
 	case t.gate.LeftBehind(on):
 		return deputy.ErrOldConnection
+	case !r.SentOnce && t.mayBeLate(on) && !t.challenge.metBy(r, on):
+		t.challenge.put(r, on)
+		return kerr.ConcurrentTransactions
 	}
 	switch t.movedOn = true; {
 	case !t.marked():
@@ -59,8 +64,12 @@ func (r AddRequest) apply(m *machine, ticket shard.Ticket, on part.Connection) e
 // overhear is for a request that is too old to be carried out. If it followed the last EndRequest on one connection, it
 // still shows that the producer has had that answer. librdkafka does not repeat an AddRequest once it has begun to abort.
 func (r AddRequest) overhear(m *machine, on part.Connection) {
-	if t := m.ids[r.ID]; t.admit(r.From) == nil && t.gate.Carries(on) {
+	switch t := m.ids[r.ID]; {
+	case t.admit(r.From) != nil:
+	case t.gate.Carries(on):
 		t.movedOn = true
+	case t.mayBeLate(on) && !t.gate.LeftBehind(on):
+		t.challenge.put(r, on)
 	}
 }
 
@@ -112,6 +121,7 @@ func (t *id) forgetPlaces() {
 		t.machine.state.Put(t.partKey(placeholder(p)), nil)
 	}
 	t.added, t.addsUnknown, t.movedOn, t.doomed = nil, false, false, false
+	t.challenge = challenge{}
 	t.dismiss(func(w *waiter) bool { return w.places != nil })
 }
 

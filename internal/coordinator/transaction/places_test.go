@@ -249,7 +249,7 @@ func TestALateAddAtANewOwnerLetsNoAbortReverseACommit(t *testing.T) {
 	outcomeOf(r, r.add(p, a)) // a copy of the committed transaction's, on a connection from before
 	r.connect()
 	if _, err := outcomeOf(r, r.end(p, abort)); err == nil {
-		known.Shows(t, "reversed-by-a-late-add", "the abort of a committed transaction succeeds")
+		t.Error("the abort of a committed transaction succeeds")
 	} else if err != kerr.InvalidTxnState {
 		t.Fatal(err)
 	}

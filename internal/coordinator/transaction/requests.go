@@ -119,6 +119,9 @@ func (r EndRequest) apply(m *machine, ticket shard.Ticket, on part.Connection) e
 		}
 		return nil
 	case !r.SentOnce && !t.gate.Pass(on, m.config.Now()):
+		if wish == aborted {
+			t.meetChallengeByAbort(on)
+		}
 		return deputy.ErrOldConnection
 	case t.reverses(wish):
 		return kerr.InvalidTxnState

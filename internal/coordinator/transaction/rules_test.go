@@ -306,6 +306,7 @@ func TestAnEndAndItsRepeatsWaitUntilEveryMarkerIsCommitted(t *testing.T) {
 func TestNoTransactionBeginsUntilTheLastOnesMarkersAreCommitted(t *testing.T) {
 	eachEnd(t, func(r *rig, p Epoch, _ shard.Pending[Epoch], _ func() shard.Pending[Epoch]) {
 		r.takeOver()
+		r.connect()
 		r.sent = nil
 		next, later := answer(r, r.Describe(DescribeRequest{ledger})).Epoch, partAt(0, 5)
 		r.say(part.Closed, p, a)
@@ -323,6 +324,7 @@ func TestAZombieAnswersNoEnd(t *testing.T) {
 	p := r.start()
 	answer(r, r.end(p, commit))
 	zombie, successor := r.takeOver(), r.owner
+	r.connect()
 	answer(r, r.add(p, a))
 	r.enlist(p, a)
 	r.owner = zombie
@@ -381,6 +383,7 @@ func TestAfterAnAbortAPlaceIsSweptBeforeItHasAPart(t *testing.T) {
 	r := newRig(t)
 	p := r.aborted()
 	r.takeOver()
+	r.connect()
 	late := partAt(1, 3)
 	r.say(part.Enlist, p, late)
 	r.chain.flush()

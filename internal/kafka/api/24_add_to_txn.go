@@ -51,6 +51,7 @@ func (s *Server) addPartitionsToTxn(c *call, req *kmsg.AddPartitionsToTxnRequest
 	c.RaiseCharge(c.Charged() + footprintOf(resp).bytes() + placeBytes*len(add.Places))
 	slices.SortFunc(add.Places, part.Place.Compare)
 	add.Places = slices.Compact(add.Places)
+	add.SentOnce = c.request().SentOnce()
 	c.showConnection()
 	attempt := func() shard.Pending[struct{}] {
 		return ifAllowedID(caller, auth.Write, add.ID, c.transactions().Add, add)
@@ -84,6 +85,7 @@ func (s *Server) addOffsetsToTxn(c *call, req *kmsg.AddOffsetsToTxnRequest) {
 		return ifAllowed(caller, auth.Read, req.Group, c.transactions().Add, add)
 	}
 	c.RaiseCharge(c.Charged() + footprintOf(req).bytes())
+	add.SentOnce = c.request().SentOnce()
 	c.showConnection()
 	attempt := func() shard.Pending[struct{}] { return ifAllowedID(caller, auth.Write, add.ID, ask, add) }
 	replyAfterRepeats(c, attempt, func(_ struct{}, err error) kmsg.Response {

@@ -1,0 +1,46 @@
+package transaction
+
+import (
+	"slices"
+
+	"driftlog/internal/log/part"
+)
+
+// A challenge is an AddRequest that a new owner has put off, to learn whether its producer still waits for it. A late copy
+// would pass for the start of a transaction, and the last one's outcome could then be reversed. The zero challenge is none.
+type challenge struct {
+	connection uint64
+	// place is one of the request's. Two that are in flight at once have none in common.
+	place *part.Place
+}
+
+// mayBeLate reports whether an AddRequest would begin a transaction, and may be of the one before.
+func (t *id) mayBeLate(on part.Connection) bool {
+	return on.ID != 0 && !t.gate.Admits(on) && t.lastEpoch == t.current && !t.open() && len(t.added) == 0
+}
+
+// put keeps to a connection's first request, so that two cannot displace each other for ever.
+func (c *challenge) put(r AddRequest, on part.Connection) {
+	if c.connection != on.ID {
+		*c = challenge{connection: on.ID}
+	}
+	if c.place == nil && len(r.Places) > 0 {
+		c.place = new(r.Places[0])
+	}
+}
+
+// metBy reports whether a request repeats the one that was put off.
+func (c *challenge) metBy(r AddRequest, on part.Connection) bool {
+	return c.connection == on.ID && c.place != nil && slices.Contains(r.Places, *c.place)
+}
+
+// meetChallengeByAbort is for librdkafka, which aborts in place of repeating an AddRequest.
+// The two cannot both be late ones unless the epoch has had an abort.
+func (t *id) meetChallengeByAbort(on part.Connection) {
+	if on.ID == 0 || t.challenge.connection != on.ID || t.tainted {
+		return
+	}
+	if t.movedOn = true; t.challenge.place != nil && t.marked() {
+		t.addPlace(*t.challenge.place) // so that the next owner knows too
+	}
+}

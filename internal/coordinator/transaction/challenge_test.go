@@ -1,0 +1,61 @@
+package transaction
+
+import (
+	"testing"
+
+	"github.com/twmb/franz-go/pkg/kerr"
+
+	"driftlog/internal/auth"
+	"driftlog/internal/coordinator/deputy"
+	"driftlog/internal/log/part"
+)
+
+// challenged returns a producer whose commit was followed by a move, and then by an Add on its old connection.
+func (r *rig) challenged() Epoch {
+	p := r.committed()
+	r.chain.flush()
+	r.takeOver()
+	r.say(part.Closed, p, a)
+	wantRefusal(r, r.add(p, a), kerr.ConcurrentTransactions)
+	return p
+}
+
+func TestARepeatedAddBeginsATransactionOnAnOldConnection(t *testing.T) {
+	r := newRig(t)
+	p := r.challenged()
+	wantRefusal(r, r.add(p, b), kerr.ConcurrentTransactions)
+	answer(r, r.add(p, a))
+	answer(r, r.add(p, b))
+	r.takeOver()
+	r.connect()
+	r.say(part.Closed, p, a)
+	answer(r, r.end(p, abort))
+}
+
+func TestNoOtherLateRequestMeetsAChallenge(t *testing.T) {
+	r := newRig(t)
+	p := r.challenged()
+	wantRefusal(r, r.add(p, b), kerr.ConcurrentTransactions)
+	wantRefusal(r, r.end(p, commit), deputy.ErrOldConnection)
+	r.on.ID += 1000 // another that is as old
+	wantRefusal(r, r.end(p, abort), deputy.ErrOldConnection)
+	wantRefusal(r, r.add(p, a), kerr.ConcurrentTransactions)
+	r.connect()
+	wantRefusal(r, r.end(p, abort), kerr.InvalidTxnState)
+}
+
+func TestAnAbortBehindAnAddThatWasPutOffSucceeds(t *testing.T) {
+	withMoves(t, func(r *rig, step func()) {
+		p := r.challenged()
+		wantRefusal(r, r.end(p, abort), deputy.ErrOldConnection)
+		step()
+		r.connect()
+		answer(r, r.end(p, abort))
+	})
+}
+
+func TestAnAddThatIsSentOnceIsNotPutOff(t *testing.T) {
+	r := newRig(t)
+	p := r.challenged()
+	answer(r, r.For(&deputy.Origin{Caller: auth.Unrestricted, Connection: r.on}).Add(AddRequest{ID: ledger, From: p, Places: []part.Place{b.Place}, SentOnce: true}))
+}
