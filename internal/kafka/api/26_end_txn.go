@@ -3,14 +3,18 @@
 package api
 
 import (
+	"time"
+
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"driftlog/internal/auth"
 	"driftlog/internal/coordinator/shard"
 	"driftlog/internal/coordinator/transaction"
-	"driftlog/internal/timing"
 )
+
+// endPatience outlasts any usual requestTimeout of KafkaJS's, whose producer is of no use once an EndTxn has failed.
+const endPatience = 5 * time.Minute
 
 func (s *Server) endTxn(c *call, req *kmsg.EndTxnRequest) {
 	end := transaction.EndRequest{
@@ -49,7 +53,7 @@ func (s *Server) endTxn(c *call, req *kmsg.EndTxnRequest) {
 		}
 	}
 	if end.SentOnce {
-		replyAfterRepeats(c, attempt, respond, maxRepeats*timing.Request, kerr.NotCoordinator, kerr.ConcurrentTransactions)
+		replyAfterRepeats(c, attempt, respond, endPatience, kerr.NotCoordinator, kerr.CoordinatorLoadInProgress, kerr.ConcurrentTransactions)
 	} else {
 		replyWhenStored(s, c, attempt(), respond)
 	}

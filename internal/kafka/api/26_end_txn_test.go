@@ -109,7 +109,7 @@ func TestKafkaJSsCommitOutlastsALateMarker(t *testing.T) {
 			end := &kmsg.EndTxnRequest{Version: 1, TransactionalID: p.TransactionalID, ProducerID: p.ID, ProducerEpoch: p.Epoch, Commit: true}
 			c.sent++
 			c.write(kmsg.NewRequestFormatter(kmsg.FormatterClientID(clientID)).AppendRequest(nil, end, c.sent))
-			for range 2 * timing.Request / timing.Tick {
+			for range 8 * timing.Request / timing.Tick {
 				time.Sleep(timing.Tick)
 				s.groups.Tick(timing.Tick)
 			}
@@ -117,6 +117,20 @@ func TestKafkaJSsCommitOutlastsALateMarker(t *testing.T) {
 			expectCode(t, clientID, receive[*kmsg.EndTxnResponse](c, end).ErrorCode, want)
 		})
 	}
+}
+
+func TestKafkaJSsCommitOutlivesAMoveWhateverItsClientID(t *testing.T) {
+	inVirtualTime(t, Config{}, func(t *testing.T, s *testServer) {
+		p, c := s.dial().addOffsets(), s.dial()
+		time.Sleep(time.Second)
+		s.groups.closeAll()
+		s.groups.takeOver()
+		c.write(kmsg.NewRequestFormatter(kmsg.FormatterClientID("checkout")).AppendRequest(nil,
+			&kmsg.EndTxnRequest{Version: 1, TransactionalID: p.TransactionalID, ProducerID: p.ID, ProducerEpoch: p.Epoch, Commit: true}, 0))
+		if _, err := c.Read(make([]byte, 1)); err != nil {
+			known.Shows(t, "kafkajs-commit-fails", "its connection is closed: %v", err)
+		}
+	})
 }
 
 func (c *rawClient) end(p part.Producer, version int16, commit bool) *kmsg.EndTxnResponse {

@@ -80,8 +80,8 @@ func (c *conn) transactionCode(err error, knowsFenced bool) int16 {
 	return compat.GroupCode(c.coordinatorError(err))
 }
 
-// maxRepeats is enough for a lane that has been lost to close its shards. From then on the deputy holds a request for the next owner.
-const maxRepeats = 4
+// leastRepeats is enough for a lane that has been lost to close its shards. From then on the deputy holds a request for the next owner.
+const leastRepeats = 4
 
 // replyAfterRepeats is replyWhenStored for a request that its client may send only once. After one of the passing errors the node asks again, as
 // any other client would, until its patience is up. The request must be a barrier, or one that only a barrier could harm by overtaking it.
@@ -93,12 +93,21 @@ func replyAfterRepeats[Answer any](c *call, attempt func() shard.Pending[Answer]
 		defer cancel()
 		answer, err := first.Wait(ctx)
 		got := func(other error) bool { return errors.Is(err, other) }
-		for i := 0; i < maxRepeats && slices.ContainsFunc(passing, got) && !c.permit.Refused() && ctx.Err() == nil && time.Now().Before(until); i++ {
+		for i := 0; (i < leastRepeats || !c.conn.isEnding()) && slices.ContainsFunc(passing, got) && !c.permit.Refused() && ctx.Err() == nil && time.Now().Before(until); i++ {
 			time.Sleep(timing.Tick)
 			answer, err = attempt().Wait(ctx)
 		}
 		c.reply(respond(answer, err))
 	}()
+}
+
+func (c *conn) isEnding() bool {
+	select {
+	case <-c.Ending():
+		return true
+	default:
+		return false
+	}
 }
 
 // transactionState is a connection's part in transactions.

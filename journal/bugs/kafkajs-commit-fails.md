@@ -1,0 +1,15 @@
+# KafkaJS's commit failed if a marker took 15 s
+
+**Found by** a reading of the fix for [early answers to EndTxn](early-end-txn.md), and reproduced with a scripted client.
+
+**The cause.** EndTxn waits for its markers for 3 s at a time. KafkaJS does not repeat it, so its node does, but that was only four times.
+
+**The fix.** The node goes on for as long as the connection is open, up to 5 minutes. It also repeats after COORDINATOR_LOAD_IN_PROGRESS. The limit is now the client's own `requestTimeout`.
+
+**The test.** `TestKafkaJSsCommitOutlastsALateMarker` holds the marker back for 28 s. It used to for 7.
+
+## What is left
+
+Only a client with `kafkajs` in its id is served so, and has its EndTxn taken on a connection that is older than its coordinator.
+KafkaJS greets only its seed, so on other connections its requests are those of a Sarama that does not name itself. That one does repeat EndTxn, and a late copy would end its next transaction.
+A failed commit is the lesser harm. Left to try: tell them apart by their batches, on a connection that carries both. `TestKafkaJSsCommitOutlivesAMoveWhateverItsClientID` is expected to fail.
