@@ -181,7 +181,10 @@ T transactions, H a hang, S security, M memory, P a promise of time, and C a tes
 | [set-aside-reads](set-aside-reads.md) | Segments that were set aside are read slowly, and uncharged |
 | [topics-kept-for-ever](topics-kept-for-ever.md) | A move is slow beside many topics that are kept for ever |
 | [close-skips](close-skips.md) | librdkafka's close() commits past unread events of a transactional topic |
-| [kafka-go-reads-aborted](kafka-go-reads-aborted.md) | kafka-go reads aborted events under ReadCommitted |
+| [kafka-go-reads-aborted](kafka-go-reads-aborted.md) | kafka-go read aborted events under ReadCommitted |
+| [kafkajs-commit-fails](kafkajs-commit-fails.md) | KafkaJS's commit failed if a marker took 15 s |
+| [kafkajs-ends-next-transaction](kafkajs-ends-next-transaction.md) | Could a node's repeat of KafkaJS's EndTxn end its next transaction? (no bug) |
+| [transactions-on-a-slow-store](transactions-on-a-slow-store.md) | No commit is answered while the store takes over 3 s (open) |
 | [slow-owner-in-a-crew](slow-owner-in-a-crew.md) | A node with a slow link kept its lane while it sat in a strained crew |
 | [kafkajs-empty-send](kafkajs-empty-send.md) | KafkaJS was told that sends and commits succeeded, and nothing was stored |
 | [partial-listings](partial-listings.md) | A part of the groups was listed as all of them |
@@ -219,7 +222,7 @@ T transactions, H a hang, S security, M memory, P a promise of time, and C a tes
 | [habits-of-puts](habits-of-puts.md) | A proxy's bare 200 with an ETag counted as a stored put |
 | [recorded-about-buckets](recorded-about-buckets.md) | Four recorded leads about buckets that need no change |
 | [newest-committed](newest-committed.md) | The greatest timestamp was not found behind an open transaction |
-| [reversed-by-a-late-add](reversed-by-a-late-add.md) | A late Add at a new coordinator lets an abort reverse a commit |
+| [reversed-by-a-late-add](reversed-by-a-late-add.md) | A late Add at a new coordinator let an abort reverse a commit |
 | [costly-patterns](costly-patterns.md) | Many patterns held up a shard's other groups |
 | [answers-kept-in-an-outage](answers-kept-in-an-outage.md) | Answers that nobody waited for were kept through an outage |
 | [decoy-salts](decoy-salts.md) | A stranger could tell which users exist |

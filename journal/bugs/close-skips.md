@@ -1,13 +1,45 @@
 # librdkafka's close() commits past unread events of a transactional topic
 
-**This bug is open, as `close-skips`. No fix has been tried yet.**
+**This is fixed for consumers that subscribe and keep polling. [The rest](#what-is-left) is open, as `close-skips`.**
 
 **How it showed.** In an independent test of clients, a confluent-kafka consumer polled 3 of 20 events in ten transactions, and closed. Its commit was the partition's end.
-That held for releases 2.6.1, 2.16.1 and 2.17.0, under both group protocols, and on Kafka 4.4 too. Without transactions the commit was right.
+That held for releases 2.6.1, 2.16.1 and 2.17.0, under both group protocols, and on Kafka 4.4 too. It is [librdkafka 3400](https://github.com/confluentinc/librdkafka/issues/3400).
 
-**The cause** is in the client, and partly inferred. It stores the offset of each marker that it takes from its queue of fetched events. `close()` drains that queue, drops the events, and commits the last marker's offset.
+**The cause** is in the client. `rd_kafka_op_handle_std` stores the offset of each marker that leaves its queue of fetched events. `close()` drains that queue, drops the events, and commits the last marker's offset.
 
-**Left to try.** A node cannot tell that commit from a true one, but it decides what is in the queue. Give such a client an empty batch in place of each marker and, under `read_committed`, of each aborted batch.
-Its commits would then stay one short of the end. Ending a reply at a marker is not enough, since the client fetches ahead. The same filter would serve [kafka-go](kafka-go-reads-aborted.md).
+## The fix
 
-**The test.** `TestLibrdkafkaCommitsNothingUnreadOfATransactionalTopicWhenItCloses` is expected to fail.
+A node cannot tell that commit from a true one, but it decides what is in the queue.
+
+- A reply that has events has no markers, and under `read_committed` no aborted batches. A fetch that finds only those reads on. This is [shared with kafka-go](kafka-go-reads-aborted.md).
+- The marker that ends a partition is held until the consumer's group has committed all the events before it. The queue then has none of them.
+  A fetch names no group, so the node asks every shard for groups that have a member with this host and `client.id` which subscribes to the topic. With none, the marker goes out at once.
+- Meanwhile, replies say that the partition ends where the consumer stands.
+- A consumer that does not commit gets the marker after a time.
+
+## What was tried
+
+| idea | what came of it |
+|---|---|
+| An empty batch for each marker. | By the source, only a marker moves `position()` past itself. Lag would stay at 1, and Quix Streams would never finish restoring a changelog. Not built. |
+| Tag commits that come of markers, through the leader epoch, and ignore one at a close. | The marker overwrites the true position, so a consumer that had read everything would read it again. Not built. |
+| Tell of the early end only after 7 s, so that a consumer which keeps up sees one PARTITION_EOF. | Built. Quix Streams handles none of its topics until each is at its high watermark, by its source, so it would pause at every marker. |
+| Hold for 5 minutes if the group has any commit. | Built. Quix Streams subscribes to its changelogs, never commits in them, and waits for its position. All three of its tests timed out. Only commits in the same topic count now. |
+
+## The tests
+
+`TestLibrdkafkaCommitsNothingUnreadOfATransactionalTopicWhenItCloses` and `TestLibrdkafkaReachesTheEndOfATransactionalTopic` have the real client. test/virtual/markers_test.go has the times.
+
+## The cost
+
+Lag falls to zero one commit later, and a member may get PARTITION_EOF twice: before the marker and after it. Any librdkafka reader may reach the end one fetch later.
+A member that waits for `position()` to reach a listed end before it commits waits 8 s, or 5 minutes if its group has commits in that topic. So Quix Streams takes up to 8 s longer to restore its state.
+A connection that has a marker held asks all 64 shards once a minute, and its group's shard twice a second. They answer from memory.
+
+## What is left
+
+- A consumer that uses `assign()` is no member, so nothing joins its fetches to its group. A coordinator could remember who has committed without being one. That was not built: it would take a librdkafka admin client for such a consumer, and hold up its neighbours.
+- A member that has stopped polling looks just like one that has read everything and waits for its position. After the times above, the node takes it for the second.
+- A member that two nodes see at different addresses, or whose coordinator is an earlier build, is taken for none.
+
+In each case the loss now needs the consumer to have fetched up to the partition's end.

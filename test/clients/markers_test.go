@@ -3,10 +3,7 @@
 package clients
 
 import (
-	"os/exec"
-	"path/filepath"
 	"slices"
-	"strings"
 	"testing"
 
 	"github.com/twmb/franz-go/pkg/kgo"
@@ -25,42 +22,88 @@ func (r *rig) endTransactions(keys ...string) {
 	}
 }
 
-const closeAfterOneEvent = `
+// readAndClose takes how the consumer gets its partition, and how far it reads. It prints the keys that it has read.
+const readAndClose = `
 import sys, time
-from confluent_kafka import Consumer
-consumer = Consumer({'bootstrap.servers': sys.argv[1], 'group.id': sys.argv[2], 'auto.offset.reset': 'earliest'})
-consumer.subscribe([sys.argv[2]])
-while (event := consumer.poll(1)) is None or event.error():
-    pass
-time.sleep(1)
-consumer.close()`
+from confluent_kafka import Consumer, KafkaError, TopicPartition
+brokers, topic, how, until = sys.argv[1:]
+consumer = Consumer({'bootstrap.servers': brokers, 'group.id': topic, 'auto.offset.reset': 'earliest', 'enable.partition.eof': True, 'check.crcs': True,
+    'group.protocol': 'consumer' if how == 'consumer' else 'classic', 'enable.auto.commit': how != 'manual'})
+partition = [TopicPartition(topic, 0)]
+consumer.assign(partition) if how == 'assign' else consumer.subscribe([topic])
+keys, at_end = [], False
+while not {'one': keys, 'eof': at_end, 'position': consumer.position(partition)[0].offset == 8}[until]:
+    if (event := consumer.poll(0.1)) is None:
+        continue
+    if not event.error():
+        keys.append(event.key().decode())
+    elif event.error().code() == KafkaError._PARTITION_EOF:
+        at_end = True
+time.sleep(2)
+consumer.close()
+print(*keys)`
 
 func TestLibrdkafkaCommitsNothingUnreadOfATransactionalTopicWhenItCloses(t *testing.T) {
-	forEachOf(t, []Client{Librdkafka}, func(t *testing.T, client Client) {
-		r := newRig(t, 1)
-		folder, err := client.Folder()
-		r.must(err)
-		r.endTransactions("read", "unread", "unread")
-		if output, err := exec.CommandContext(r.ctx, filepath.Join(folder, "bin", "python"), "-c", closeAfterOneEvent, strings.Join(r.brokers, ","), r.name).CombinedOutput(); err != nil {
-			t.Fatalf("%v: %s", err, output)
-		}
-		commits, err := r.admin.FetchOffsets(r.ctx, r.name)
-		r.must(err)
-		if commit, _ := commits.Lookup(r.name, 0); commit.At > 2 { // the event and its marker
-			known.Shows(t, "close-skips", "it read offset 0, and committed %d", commit.At)
-		}
-	})
+	for _, how := range []string{"classic", "consumer", "assign"} {
+		t.Run(how, func(t *testing.T) {
+			forEachOf(t, []Client{Librdkafka}, func(t *testing.T, client Client) {
+				r := newRig(t, 1)
+				r.endTransactions("read", "unread", "unread")
+				r.runPython(client, readAndClose, how, "one")
+				switch commit := r.firstCommit(); {
+				case commit == 1 || commit == 2: // the event, and its marker
+				case how == "assign":
+					known.Shows(t, "close-skips", "it read offset 0, and committed %d", commit)
+				default:
+					t.Errorf("it read offset 0, and committed %d", commit)
+				}
+			})
+		})
+	}
+}
+
+func TestLibrdkafkaReachesTheEndOfATransactionalTopic(t *testing.T) {
+	for _, way := range []struct {
+		how, until string
+		commit     int64
+	}{{"classic", "position", 8}, {"consumer", "position", 8}, {"assign", "position", 8}, {"manual", "eof", -1}} {
+		t.Run(way.how, func(t *testing.T) {
+			forEachOf(t, []Client{Librdkafka}, func(t *testing.T, client Client) {
+				r := newRig(t, 1)
+				r.endTransactions("first", "aborted", "second", "aborted")
+				if keys, commit := r.runPython(client, readAndClose, way.how, way.until), r.firstCommit(); keys != "first second" || commit != way.commit {
+					t.Errorf("it read %q, and committed %d", keys, commit)
+				}
+			})
+		})
+	}
+}
+
+// firstCommit is the group's in partition 0, or -1.
+func (r *rig) firstCommit() int64 {
+	commits, err := r.admin.FetchOffsets(r.ctx, r.name)
+	r.must(err)
+	if commit, ok := commits.Lookup(r.name, 0); ok {
+		return commit.At
+	}
+	return -1
 }
 
 func TestKafkaGoThatReadsCommittedGetsOnlyCommittedEvents(t *testing.T) {
 	forEachClient(t, func(c Client) bool { return c.is("kafka-go") }, func(t *testing.T, client Client) {
 		r := newRig(t, 1)
-		r.endTransactions("aborted", "kept")
+		r.endTransactions("aborted", "kept", "aborted", "aborted")
 		consumer := r.startConsumer(client, Settings{"isolation.level": "read_committed"})
-		kept := func(e Report) bool { return e.Key == "kept" }
-		r.waitFor("the committed event", func() bool { return slices.ContainsFunc(consumer.all(Event), kept) })
-		if others := slices.DeleteFunc(consumer.all(Event), kept); len(others) > 0 {
-			known.Shows(t, "kafka-go-reads-aborted", "it got %d more, the first with the key %q", len(others), others[0].Key)
+		await := func(key string) {
+			r.waitFor("the event "+key, func() bool {
+				return slices.ContainsFunc(consumer.all(Event), func(e Report) bool { return e.Key == key })
+			})
+		}
+		await("kept")
+		r.endTransactions("aborted", "later")
+		await("later")
+		if events := consumer.all(Event); len(events) != 2 {
+			t.Errorf("it got %d events, the first with the key %q", len(events), events[0].Key)
 		}
 	})
 }

@@ -4,6 +4,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kerr"
 
 	"driftlog/internal/coordinator/shard"
+	"driftlog/internal/format"
 )
 
 // A Listing is one line about a group, in Kafka's words.
@@ -12,12 +13,22 @@ type Listing struct {
 	Type         string // "classic" or "consumer"
 	ProtocolType string
 	State        string
+	// Progress takes the place of all but Group, for a request that has a Reader.
+	Progress *Progress `cbor:",omitempty"`
 }
 
 // A ListRequest lists a shard's groups. Its answer is a []Listing, by name.
-type ListRequest struct{}
+type ListRequest struct {
+	// Reader, unless it is nil, asks only for the progress of its groups in Partitions, in any order. Earlier builds ignore it.
+	Reader     *Client
+	Partitions []format.Partition
+}
 
-func (ListRequest) apply(m *machine, ticket shard.Ticket) error {
+func (r ListRequest) apply(m *machine, ticket shard.Ticket) error {
+	if r.Reader != nil {
+		m.state.ReplySoftly(shard.Reply{Ticket: ticket, Answer: m.listGroupsOf(*r.Reader, r.Partitions)})
+		return nil
+	}
 	var listings []Listing
 	for _, g := range sortedValues(m.groups) {
 		m.hear(g.name, "")

@@ -114,7 +114,7 @@ func (s *Server) startFetch(c *call, body []byte) error {
 func (f *fetch) run() {
 	c := f.call
 	c.AwaitTurn()
-	f.client = compat.Fetch{Request: c.request(), Sessionless: f.SessionEpoch == wire.NoSessionEpoch}
+	f.client = compat.Fetch{Request: c.request(), Sessionless: f.SessionEpoch == wire.NoSessionEpoch, SessionID: f.SessionID}
 	f.route = steer.FetchRoute{Request: f.client.Request, Rack: f.Rack}
 	f.client.Begin()
 	f.MaxBytes = min(f.MaxBytes, max(c.conn.NextPortion(), f.MinBytes))
@@ -123,9 +123,11 @@ func (f *fetch) run() {
 		f.findPartitions()
 		f.redirect()
 		f.client.AllowForBacklogs(f.reads)
+		f.resumeSkips()
 		f.poll()
 		f.client.NoteBacklogs(f.reads)
 		f.topUp()
+		f.screen()
 		f.client.DoneReading(f.server.now())
 		f.setErrorCodes(session != nil)
 		f.withholdRevoked()
@@ -224,6 +226,7 @@ func (f *fetch) poll() {
 			// If a lane is changing hands, the answer is either this node or a useful hint.
 			awaitedOwners = true
 			f.awaitOwners()
+		case found.moved && found.bytes == 0 && !found.failed && f.server.now()-f.call.Arrived() < max(f.MaxWait, loadWait):
 		case lastChance || patience <= 0:
 			f.call.conn.UsedPortion(found.bytes)
 			return
@@ -250,6 +253,8 @@ type findings struct {
 	served bool
 	// endless says that some partition has no end to tell of yet. An answer would have to give it an error.
 	endless bool
+	// moved says that some read had nothing for this client, and is now at another offset.
+	moved bool
 }
 
 func (f *fetch) readAll() (changed <-chan struct{}, found findings) {
@@ -261,7 +266,7 @@ func (f *fetch) readAll() (changed <-chan struct{}, found findings) {
 		f.reads[i].Waited = waited
 	}
 	changed = f.server.backend.Reader.Read(ctx, f.reads, f.MaxBytes)
-	found.failed = len(f.reads) < len(f.partitions)
+	found.moved, found.failed = f.skipHidden(), len(f.reads) < len(f.partitions)
 	for i := range f.reads {
 		read := &f.reads[i]
 		found.bytes += read.Bytes
@@ -405,11 +410,17 @@ const pieceBytes = 3 * 24
 // them, lowers the fetch's limits so that reading again will make fewer, and reports false.
 func (f *fetch) chargeForPieces(base, foundBytes int) bool {
 	c, pieces := f.call, 0
-	bare := f.client.HidesLeaderEpochs()
+	var perBatch int
+	if f.client.HidesLeaderEpochs() {
+		perBatch = 2
+	}
+	if f.client.HidesMarkers() {
+		perBatch++
+	}
 	for i := range f.reads {
 		// An abort takes no more than a piece does.
-		if pieces += cap(f.reads[i].Batches) + len(f.reads[i].Aborts); bare {
-			pieces += 2 * batch.CountIn(f.reads[i].Batches)
+		if pieces += cap(f.reads[i].Batches) + len(f.reads[i].Aborts); perBatch > 0 {
+			pieces += perBatch * batch.CountIn(f.reads[i].Batches)
 		}
 	}
 	// Each partition has been charged for a few.

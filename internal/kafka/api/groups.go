@@ -155,6 +155,7 @@ func nullIfEmpty(text string) *string {
 
 // groupState is a connection's part in consumer groups.
 type groupState struct {
+	progress progressWatch
 	// committing tells whether it waits on its commits.
 	committing committing
 	// lastHeartbeat is the last that the coordinator accepted, if any.

@@ -94,7 +94,9 @@ func (c *Conn) Closed() {
 }
 
 // Bytes is the memory of what the connection remembers more of as it goes.
-func (c *Conn) Bytes() int { return c.gaps.bytes() + c.runs.bytes() }
+func (c *Conn) Bytes() int {
+	return c.gaps.bytes() + c.runs.bytes() + int(c.skipCount.Load())*skipBytes
+}
 
 // Accepted is when the connection was opened.
 func (c *Conn) Accepted() instant { return c.accepted }

@@ -21,6 +21,9 @@ type consumerState struct {
 	inVain bool
 	// backlogs are the partitions on which it is behind, for [Fetch.AllowForBacklogs].
 	backlogs []format.Partition
+	// skips are for [Fetch.Skip]. Anyone may read skipCount.
+	skips     map[format.Partition]*skip
+	skipCount atomic.Int32
 }
 
 // FetchedAt is when the connection's last fetch was answered. It is 0 if there was none, or one is under way.
@@ -31,10 +34,18 @@ type Fetch struct {
 	Request
 	// Sessionless says that the client has no fetch session, and asks for none.
 	Sessionless bool
+	SessionID   int32
+	// InNoGroup says that the client is known to be no group's member.
+	InNoGroup bool
+
+	hidesMarkers bool
 }
 
 // Begin is called when the fetch's turn has come.
-func (f *Fetch) Begin() { f.fetchedAt.Store(0) }
+func (f *Fetch) Begin() {
+	f.fetchedAt.Store(0)
+	f.hidesMarkers = f.Gets(HeldMarkers) || f.isKafkaGo()
+}
 
 // DoneReading is called when it has all the batches that it will answer with.
 func (f *Fetch) DoneReading(now instant) { f.readAt = now }
@@ -63,7 +74,7 @@ const MaxTopUpWait = 3 * time.Second
 // It does not say what it is, so this is for all clients that match no workaround. Only a reader that is new, or has been away
 // for MaxTopUpWait, is topped up, so the wait is small beside its own pace.
 func (f *Fetch) WantsTopUp() bool {
-	return f.InNoRow() && (f.readAt == 0 || f.Arrived-f.readAt >= MaxTopUpWait)
+	return f.InNoRow() && !f.hidesMarkers && (f.readAt == 0 || f.Arrived-f.readAt >= MaxTopUpWait)
 }
 
 // RefusesWhole is told whether the fetch is in vain, and reports whether to refuse its whole session. That takes two such in a row.

@@ -44,6 +44,7 @@ const (
 	EpochAfterAbort
 	StandInForReaders
 	AbortsByItself
+	HeldMarkers
 
 	// unknownFranzGo has no row. It marks a franz-go that gives no version, for [Traits.ForOldFranzGo].
 	unknownFranzGo
@@ -197,6 +198,14 @@ var table = []workaround{
 		problem: "An abort without `flush` can leave a producer's sequences behind or ahead of those that are stored. A later transaction in the same epoch is then refused, and has to abort too.",
 		remedy:  "Once an abort is done, EndTxn gets UNKNOWN_PRODUCER_ID. The client asks for its next epoch, and then reports success. The code shows only in its debug log and on the wire.",
 		code:    "kafka/compat/transactions.go", journal: "bugs/gap-after-an-abort.md",
+	},
+	{
+		name: "held-markers", member: HeldMarkers, affects: []releases{librdkafka.all()},
+		problem:  "A consumer that is closed commits the offset of any transaction's marker that it has fetched, and so skips the events before it that it has not delivered.",
+		upstream: []link{{"librdkafka 3400", "https://github.com/confluentinc/librdkafka/issues/3400"}},
+		remedy: "It gets only the marker that ends a partition. A group's member gets that once it has committed the events before it, and until then fetches say that the partition ends there. " +
+			"**Commit before you wait for `position()` to reach a listed end,** or the marker takes 8 s, and 5 minutes if the group has commits in that topic.",
+		code: "kafka/compat/fetch_markers.go", journal: "bugs/close-skips.md",
 	},
 	{
 		name: "aborts-by-itself", member: AbortsByItself, affects: []releases{java.all(), librdkafka.all(), kafkaPython.all(), sarama.all()},
@@ -421,6 +430,12 @@ var table = []workaround{
 		problem: "A writer may fail an append for good, with BROKER_NOT_AVAILABLE, if one Metadata reply takes away both a partition's leader and that node.",
 		remedy:  "For a client with no `client.id`, which is kafka-go's default, Metadata lists a node for 13 s after it has gone.",
 		code:    "kafka/steer/metadata.go", journal: "suites-under-crews.md#what-the-suites-found",
+	},
+	{
+		name: "only-events", affects: []releases{kafkaGo.all()},
+		problem: "A reader delivers transactions' markers as events, and aborted events even with `ReadCommitted`.",
+		remedy:  "Its replies leave those out. So its group's lag does not fall below 1 on a partition that ends with a marker.",
+		code:    "kafka/compat/fetch_markers.go", journal: "bugs/kafka-go-reads-aborted.md",
 	},
 	{
 		name: "deflection", affects: []releases{kafkaGo.all()},

@@ -1,0 +1,100 @@
+package group
+
+import (
+	"context"
+	"math"
+
+	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"driftlog/internal/auth"
+	"driftlog/internal/coordinator/deputy"
+	"driftlog/internal/coordinator/shard"
+	"driftlog/internal/format"
+)
+
+// A Progress is that of a group which has a member that a reader may be. A fetch names no group, so a reader is known only as a [Client].
+type Progress struct {
+	Shard format.Shard
+	// Commits has one for each partition that was asked about. It is -1 if there is none, and math.MaxInt64 if no such member subscribes to it.
+	Commits []int64
+	// Marks change as any of the group's commits do. A partition's is zero if its topic has none.
+	Marks []int64
+}
+
+// ProgressOf asks some shards, which answer from memory. silent are those that have not.
+func (c *Coordinator) ProgressOf(ctx context.Context, ids []format.Shard, reader Client, partitions []format.Partition) (all []Progress, silent []format.Shard) {
+	origin := &deputy.Origin{Caller: auth.Unrestricted}
+	defer origin.Close()
+	asked := make([]shard.Pending[[]Listing], len(ids))
+	for i, id := range ids {
+		asked[i] = askShard[[]Listing](c.For(origin), id, ListRequest{Reader: &reader, Partitions: partitions})
+	}
+	for i, pending := range asked {
+		listings, err := pending.Wait(ctx)
+		if err != nil {
+			silent = append(silent, ids[i])
+		}
+		for _, listing := range listings {
+			if listing.Progress != nil {
+				all = append(all, *listing.Progress)
+			}
+		}
+	}
+	return all, silent
+}
+
+func (m *machine) listGroupsOf(reader Client, partitions []format.Partition) (listings []Listing) {
+	for _, g := range m.groups {
+		topics := g.topicsOf(reader)
+		if len(topics) == 0 {
+			continue
+		}
+		progress := &Progress{Shard: format.ShardOf(g.name), Commits: make([]int64, len(partitions)), Marks: make([]int64, len(partitions))}
+		mark, committed := int64(0), map[format.TopicID]bool{}
+		for p, commit := range g.commits {
+			mark, committed[p.Topic] = mark+commit.Offset+1, true
+		}
+		for i, p := range partitions {
+			if committed[p.Topic] {
+				progress.Marks[i] = mark
+			}
+			if topic := m.topics.TopicByID(p.Topic); topic != nil && !topics[topic.Name] {
+				progress.Commits[i] = math.MaxInt64
+			} else if commit, ok := g.commits[p]; ok {
+				progress.Commits[i] = commit.Offset
+			} else {
+				progress.Commits[i] = -1
+			}
+		}
+		listings = append(listings, Listing{Group: g.name, Progress: progress})
+	}
+	return listings
+}
+
+// topicsOf are those that the members with a client's id and host subscribe to.
+func (g *group) topicsOf(client Client) map[string]bool {
+	var names []string
+	switch c := g.membership.(type) {
+	case *classic:
+		for _, member := range c.members {
+			var subscription kmsg.ConsumerMemberMetadata
+			if member.client == client && c.protocolType == consumerProtocolType && len(member.protocols) > 0 && subscription.ReadFrom(member.protocols[0].Metadata) == nil {
+				names = append(names, subscription.Topics...)
+			}
+		}
+	case *consumer:
+		for _, member := range c.members {
+			if member.client == client {
+				names = append(names, c.topicNames(member.subscription)...)
+			}
+		}
+	}
+	if names == nil {
+		return nil
+	}
+	topics := map[string]bool{}
+	for _, name := range names {
+		topics[name] = true
+	}
+	return topics
+}

@@ -1,0 +1,121 @@
+package api
+
+import (
+	"slices"
+	"time"
+
+	"driftlog/internal/coordinator/group"
+	"driftlog/internal/format"
+)
+
+// This file keeps markers from the clients that mishandle them: see compat/fetch_markers.go.
+
+const (
+	// progressInterval is the least time between a connection's questions about its groups' commits.
+	progressInterval = 400 * time.Millisecond
+	// membershipLife is for how long only the shards that had such a group are asked.
+	membershipLife = time.Minute
+)
+
+// A progressWatch follows the groups that a connection's consumer may be a member of. It belongs to the fetch whose turn has come.
+type progressWatch struct {
+	// shards are those that have such a group, or have not answered since all were asked at surveyedAt.
+	shards              []format.Shard
+	surveyedAt, askedAt instant
+	// coming is nil unless a question is under way.
+	coming chan progressAnswer
+}
+
+type progressAnswer struct {
+	partitions []format.Partition
+	groups     []group.Progress
+	silent     []format.Shard
+}
+
+func (f *fetch) resumeSkips() {
+	if f.client.HidesMarkers() {
+		for i := range f.reads {
+			f.client.Resume(&f.reads[i])
+		}
+	}
+}
+
+// skipHidden reports whether some reads have been moved, and should be made again.
+func (f *fetch) skipHidden() (moved bool) {
+	if !f.client.HidesMarkers() {
+		return false
+	}
+	w, now := &f.call.conn.progress, f.server.now()
+	select {
+	case answer := <-w.coming:
+		f.noteProgress(answer, now)
+	default:
+	}
+	f.client.InNoGroup = w.isCurrent(now) && len(w.shards) == 0
+	for i := range f.reads {
+		moved = f.client.Skip(&f.reads[i], now) || moved
+	}
+	if w.coming == nil && (w.askedAt == 0 || now-w.askedAt >= progressInterval) {
+		f.askForProgress(now)
+	}
+	return moved
+}
+
+func (w *progressWatch) isCurrent(now instant) bool {
+	return w.surveyedAt > 0 && now-w.surveyedAt < membershipLife
+}
+
+// askForProgress does not wait, since the fetch's other partitions may have events.
+func (f *fetch) askForProgress(now instant) {
+	var partitions []format.Partition
+	for i := range f.reads {
+		if p := f.reads[i].Partition; f.client.AwaitsCommit(p) {
+			partitions = append(partitions, p)
+		}
+	}
+	if partitions == nil {
+		return
+	}
+	c, w := f.call.conn, &f.call.conn.progress
+	if !w.isCurrent(now) {
+		w.shards, w.surveyedAt = make([]format.Shard, format.Shards), now
+		for i := range w.shards {
+			w.shards[i] = format.Shard(i)
+		}
+	}
+	w.askedAt, w.coming = now, make(chan progressAnswer, 1)
+	shards, reader, coming := w.shards, f.call.client(), w.coming
+	go func() {
+		ctx, cancel := c.storeContext()
+		defer cancel()
+		groups, silent := c.server.config.Groups.ProgressOf(ctx, shards, reader, partitions)
+		coming <- progressAnswer{partitions, groups, silent}
+	}()
+}
+
+func (f *fetch) noteProgress(answer progressAnswer, now instant) {
+	shards := slices.Clone(answer.silent)
+	for _, g := range answer.groups {
+		shards = append(shards, g.Shard)
+	}
+	slices.Sort(shards)
+	f.call.conn.progress.shards, f.call.conn.progress.coming = slices.Compact(shards), nil
+	for i, p := range answer.partitions {
+		f.client.NoteCommits(p, func(yield func(commit, mark int64) bool) {
+			for _, g := range answer.groups {
+				if !yield(g.Commits[i], g.Marks[i]) {
+					return
+				}
+			}
+		}, len(answer.silent) == 0, now)
+	}
+}
+
+func (f *fetch) screen() {
+	if f.client.HidesMarkers() {
+		now := f.server.now()
+		for i := range f.reads {
+			f.client.Screen(&f.reads[i], now)
+		}
+	}
+}

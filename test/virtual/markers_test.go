@@ -1,0 +1,142 @@
+//go:build synctests
+
+package virtual_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/twmb/franz-go/pkg/kgo"
+	"github.com/twmb/franz-go/pkg/kmsg"
+	"github.com/twmb/franz-go/pkg/kversion"
+
+	"driftlog/internal/batch"
+	"driftlog/test/virtual"
+)
+
+// A scriptedReader fetches a partition that has events at 0 and 4, aborted ones at 2 and 6, and a marker after each.
+type scriptedReader struct {
+	virtual.Client
+	t        *testing.T
+	cluster  *virtual.Cluster
+	maxBytes int32
+}
+
+func startReader(t *testing.T, c *virtual.Cluster, greeting, fetch int16, options ...kgo.Opt) *scriptedReader {
+	p := startPayer(t, c)
+	for i := range int32(4) {
+		p.add(0)
+		p.write(0, i, nil)
+		p.end(i%2 == 0, nil)
+	}
+	versions := kversion.V3_6_0()
+	versions.SetMaxKeyVersion(kmsg.ApiVersions.Int16(), greeting)
+	versions.SetMaxKeyVersion(kmsg.Fetch.Int16(), fetch)
+	time.Sleep(time.Second)
+	return &scriptedReader{c.Client(append(options, kgo.MaxVersions(versions))...), t, c, 1 << 20}
+}
+
+func startLibrdkafka(t *testing.T, c *virtual.Cluster, options ...kgo.Opt) *scriptedReader {
+	return startReader(t, c, 3, 11, append(options, kgo.SoftwareNameAndVersion("librdkafka", "2.16.1"))...)
+}
+
+// fetch returns the offsets of the batches that it gets, and the stable offset.
+func (r *scriptedReader) fetch(offset int64) (offsets []int64, stable int64) {
+	var reply kmsg.FetchResponseTopicPartition
+	r.cluster.Await("a fetch", func() bool {
+		req, wanted := kmsg.NewPtrFetchRequest(), kmsg.NewFetchRequestTopicPartition()
+		wanted.FetchOffset, wanted.PartitionMaxBytes = offset, r.maxBytes
+		req.IsolationLevel, req.MinBytes, req.MaxWaitMillis = 1, 1, 500
+		req.Topics = []kmsg.FetchRequestTopic{{Topic: "payments", Partitions: []kmsg.FetchRequestTopicPartition{wanted}}}
+		resp, err := req.RequestWith(r.t.Context(), r.SeedBrokers()[0])
+		if err == nil {
+			reply = resp.Topics[0].Partitions[0]
+		}
+		return err == nil && reply.ErrorCode == 0
+	})
+	for data := reply.RecordBatches; len(data) > 0; data = data[len(batch.First(data)):] {
+		offsets = append(offsets, batch.First(data).BaseOffset())
+	}
+	return offsets, reply.LastStableOffset
+}
+
+// want fetches for some time, or until it has as many batches as it should.
+func (r *scriptedReader) want(offset int64, within time.Duration, stable int64, batches ...int64) {
+	r.t.Helper()
+	var got []int64
+	var told int64
+	for began := time.Now(); len(got) < max(len(batches), 1) && time.Since(began) < within; {
+		next, more := offset, []int64(nil)
+		if len(got) > 0 {
+			next = got[len(got)-1] + 1
+		}
+		more, told = r.fetch(next)
+		got = append(got, more...)
+	}
+	if !slices.Equal(got, batches) || told != stable {
+		r.t.Fatalf("from %d it gets %v and the stable offset %d, want %v and %d", offset, got, told, batches, stable)
+	}
+}
+
+// startMember has a fetch of its own under way only at brokers from Metadata, and so on other connections than the script's.
+func startMember(t *testing.T, c *virtual.Cluster, topic string) *scriptedReader {
+	r := startLibrdkafka(t, c, kgo.ConsumerGroup("readers"), kgo.ConsumeTopics(topic), kgo.DisableAutoCommit())
+	c.Await("its join", func() bool { _, generation := r.GroupMetadata(); return generation > 0 })
+	return r
+}
+
+func (r *scriptedReader) commit(offset int64) {
+	r.cluster.Await("a commit", func() bool {
+		req := kmsg.NewPtrOffsetCommitRequest()
+		req.MemberID, req.Generation = r.GroupMetadata()
+		req.Group, req.Topics = "readers", []kmsg.OffsetCommitRequestTopic{{Topic: "payments", Partitions: []kmsg.OffsetCommitRequestTopicPartition{{Offset: offset, LeaderEpoch: -1}}}}
+		resp, err := req.RequestWith(r.t.Context(), r)
+		return err == nil && resp.Topics[0].Partitions[0].ErrorCode == 0
+	})
+}
+
+func TestLibrdkafkaGetsTheLastMarkerOnlyOnceItHasCommittedEveryEvent(t *testing.T) {
+	virtual.Run(t, func(t *testing.T, c *virtual.Cluster) {
+		r := startMember(t, c, "payments")
+		r.want(0, 5*time.Second, 8, 0, 4)
+		r.want(5, 5*time.Second, 5)
+		r.commit(1)
+		r.want(5, 2*time.Minute, 5)
+		r.commit(5)
+		r.want(5, 5*time.Second, 8, 7)
+		r.want(8, time.Second, 8)
+	})
+}
+
+func TestLibrdkafkaThatNeverCommitsGetsTheLastMarkerInTheEnd(t *testing.T) {
+	virtual.Run(t, func(t *testing.T, c *virtual.Cluster) {
+		r := startMember(t, c, "payments")
+		r.want(5, 7*time.Second, 5)
+		r.want(5, 5*time.Second, 8, 7)
+	})
+}
+
+// Quix Streams assigns itself a changelog, and waits until its position is at the end.
+func TestLibrdkafkaGetsTheLastMarkerOfATopicThatItHasNotSubscribedTo(t *testing.T) {
+	virtual.Run(t, func(t *testing.T, c *virtual.Cluster) {
+		r := startLibrdkafka(t, c, kgo.ConsumerGroup("readers"), kgo.ConsumeTopics("input"))
+		c.CreateTopic("input", 1)
+		c.Await("its join", func() bool { _, generation := r.GroupMetadata(); return generation > 0 })
+		r.want(5, 5*time.Second, 8, 7)
+	})
+}
+
+func TestKafkaGoIsTakenPastMoreHiddenBatchesThanAReplyHolds(t *testing.T) {
+	virtual.Run(t, func(t *testing.T, c *virtual.Cluster) {
+		r := startReader(t, c, 0, 10)
+		r.maxBytes = 1
+		for range 2 {
+			r.want(0, 10*time.Second, 8, 0, 4)
+			r.want(5, 10*time.Second, 5)
+			time.Sleep(5 * time.Minute) // so that it is packed
+			faults["kill-all"](c, nil)
+			time.Sleep(10 * time.Second)
+		}
+	})
+}
