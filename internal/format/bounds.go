@@ -105,7 +105,7 @@ func decodes(head []byte, kind Kind) (err error) {
 // What things add to a segment's head, at most.
 const (
 	// bareHeadBytes is for the fields that every segment has, and the lengths of its lists.
-	bareHeadBytes = 166
+	bareHeadBytes = 188
 	// BatchHeadBytes is for a batch's sequence, and a run of its own.
 	BatchHeadBytes = 92
 	// recordHeadBytes is for a group record's shard and lengths.

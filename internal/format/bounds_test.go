@@ -35,7 +35,7 @@ func TestWhatCouldNotBeReadBackFailsTheCheck(t *testing.T) {
 
 func TestTheLargestValuesTakeNoMoreOfAHeadThanIsSetAside(t *testing.T) {
 	const most = math.MaxInt64 / 2
-	segment := &Segment{Lane: MaxLanes, At: Position{math.MaxInt32 - 1, most}, Committed: most, ClockMillis: most}
+	segment := &Segment{Lane: MaxLanes, At: Position{math.MaxInt32 - 1, most}, Committed: most, ClockMillis: most, Date: Date{math.MinInt64, most}}
 	const lists, lengthBytes = 10, 4
 	bare := len(segment.Head())
 	if bare+lists*lengthBytes > bareHeadBytes {

@@ -79,8 +79,12 @@ type Pack struct {
 	ID PackID
 	// Stamp is a time, in milliseconds by the store's clock, before which every event in the
 	// pack had been appended.
-	Stamp    int64
+	Stamp int64
+	// Doubted says that the clocks disagreed when Stamp was given, so it may lie far ahead.
+	Doubted  bool
 	Sections []Section
+	// Ages are those of each section's events that are older than Stamp says, in order.
+	Ages map[Partition][]Age
 	// Aborts are those whose markers are in each section.
 	Aborts map[Partition][]Abort
 }
@@ -112,7 +116,9 @@ func (p *Pack) Head() []byte {
 	return e.Object()
 }
 
-func (p *Pack) tagged() []tagged { return []tagged{taggedAborts(20, p)} }
+func (p *Pack) tagged() []tagged {
+	return []tagged{taggedAborts(20, p), taggedAges(41, p), taggedValue(43, Compaction, &p.Doubted, (*Encoder).Bool, (*Decoder).Bool)}
+}
 
 // DecodePack reads a pack's head. The body may be missing.
 func DecodePack(object []byte) (*Pack, error) {

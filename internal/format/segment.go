@@ -18,6 +18,8 @@ type Segment struct {
 	Committed Slot
 	// ClockMillis is the lane's own clock, which runs only while it has an owner that is awake.
 	ClockMillis int64
+	// Date is a hint, and is set only beside runs.
+	Date Date
 
 	Recalled     []RecalledProducer
 	Runs         []Run
@@ -112,6 +114,7 @@ func (s *Segment) tagged() []tagged {
 		taggedList(30, Compaction, &s.Upkeep.Bases, (*Encoder).baseNotice, (*Decoder).baseNotice),
 		taggedCopies(32, &s.Upkeep.Copies),
 		taggedRoots(34, s.Upkeep.movedRoots()),
+		taggedValue(41, Compaction, &s.Date, (*Encoder).date, (*Decoder).date),
 	}
 }
 

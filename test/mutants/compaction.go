@@ -11,8 +11,8 @@ var compactionMutants = []mutant{
 	},
 	{
 		name: "compaction 1: clean what is too young", file: "log/archive/base.go", likeliest: history,
-		text: "young := now-ref.Stamp < cleaning.safeMillis()",
-		with: "young := false",
+		text: "return now-stamp < cleaning.safeMillis()",
+		with: "return false",
 	},
 	{
 		name: "compaction 1: go by a policy that has been changed", file: "log/chores/clean.go", likeliest: history,

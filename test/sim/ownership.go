@@ -62,6 +62,7 @@ func (laneLoop *laneLoop) own(state *fold.State) {
 	t := &ownership{laneLoop: laneLoop, epoch: state.Next.Epoch, bodies: map[format.Position][]byte{}}
 	t.tracef("%v owns lane %d in epoch %d", t.node, t.lane, t.epoch)
 	t.owner = lane.NewOwner(state, t.scenario.limits, t.clock())
+	t.owner.Date = func() format.Date { return format.Date{Millis: t.index.Client.Time().UnixMilli()} }
 	t.ctx, t.cancel = context.WithCancel(background)
 	t.stepper = lane.NewStepper(t.owner, shell{t}, t.budget, clockZero)
 	t.stepper.Start()

@@ -81,7 +81,7 @@ func TestALoweredRetentionAppliesToEventsWhosePacksWereMerged(t *testing.T) {
 		}
 		configure(t, c, orders, "retention.ms", "150000")
 		if stillHasItsFirstEvent(t, c) {
-			known.Shows(t, "retention-after-merging", "with 150 s of retention, an event is served after %v", time.Since(began))
+			t.Errorf("with 150 s of retention, an event is served after %v", time.Since(began))
 		}
 	})
 }
@@ -98,9 +98,29 @@ func TestEventsFromJustBeforeAStopExpireOnTime(t *testing.T) {
 		only.Restart().AwaitReady()
 		appendOrder(t, c.Client())
 		if stillHasItsFirstEvent(t, c) {
-			known.Shows(t, "retention-after-downtime", "with 100 s of retention, an event is served after %v", time.Since(began))
+			t.Errorf("with 100 s of retention, an event is served after %v", time.Since(began))
 		}
 	})
+}
+
+func TestEventsThatCouldNotBePackedForAWhileExpireOnTime(t *testing.T) {
+	for name, fault := range map[string]func(*virtual.Node) func(){"an outage": (*virtual.Node).CutFromStore, "a pause": (*virtual.Node).Freeze} {
+		t.Run(name, func(t *testing.T) {
+			virtual.Run(t, func(t *testing.T, c *virtual.Cluster) {
+				only := c.Start(1)[0]
+				c.CreateTopic(orders, 1)
+				configure(t, c, orders, "retention.ms", "150000")
+				appendOrder(t, c.Client())
+				began := time.Now()
+				virtual.For(150*time.Second, fault(only))
+				only.AwaitReady()
+				appendOrder(t, c.Client())
+				if stillHasItsFirstEvent(t, c) {
+					t.Errorf("with 150 s of retention, an event is served after %v", time.Since(began))
+				}
+			})
+		})
+	}
 }
 
 func TestANewRetentionAppliesToAnOldEventThatWasCleanedWithANewOne(t *testing.T) {
@@ -115,7 +135,7 @@ func TestANewRetentionAppliesToAnOldEventThatWasCleanedWithANewOne(t *testing.T)
 		time.Sleep(8 * time.Second)
 		configure(t, c, orders, "cleanup.policy", "compact,delete", "retention.ms", "90000")
 		if stillHasItsFirstEvent(t, c) {
-			known.Shows(t, "retention-after-cleaning", "with 90 s of retention, an event is served after %v", time.Since(began))
+			t.Errorf("with 90 s of retention, an event is served after %v", time.Since(began))
 		}
 	})
 }
@@ -149,7 +169,7 @@ func TestPassesAreQuickOnATopicThatIsCompactedAndExpiresToo(t *testing.T) {
 			}
 		}
 		if uncleaned > 0 {
-			known.Shows(t, "windowed-pass", "%d partitions serve a value that was replaced over %v ago", uncleaned, allowed)
+			t.Errorf("%d partitions serve a value that was replaced over %v ago", uncleaned, allowed)
 		}
 	})
 }

@@ -43,6 +43,11 @@ func (c Cleaning) Safe() time.Duration {
 // safeMillis is the age before which none is under these settings.
 func (c Cleaning) safeMillis() int64 { return max(c.MinLagMillis, c.Safe().Milliseconds()) }
 
+// dueMillis is Overdue, with its day counted from when an event may first be cleaned. Or after a long min.compaction.lag.ms each pack would have its own pass.
+func (c Cleaning) dueMillis() int64 {
+	return c.MinLagMillis + min(c.MaxLagMillis-c.MinLagMillis, maxUncleaned.Milliseconds())
+}
+
 // A Subject is one moment of a compacted partition's committed state.
 type Subject struct {
 	Root          *format.Root
@@ -76,21 +81,30 @@ func (w *walk) plan(s Subject, now int64) (p Plan) {
 	}
 	p.from = max(s.Start, s.Root.LogFrom())
 	p.to, p.oldest = p.from, now
+	overdue := cleaning.Overdue().Milliseconds()
+	young := func(stamp int64) bool { return now-stamp < cleaning.safeMillis() }
 	w.visitLog(s.Root, p.from, func(ref format.Ref) step {
-		young := now-ref.Stamp < cleaning.safeMillis()
+		by := ref.Stamp
 		switch {
 		case p.to >= s.Stable:
 			return stop
-		case ref.Level > format.SectionLevel && (young || p.to == p.from || ref.End > s.Stable):
+		case ref.Level > format.SectionLevel && (young(ref.Stamp) || p.to == p.from || ref.End > s.Stable):
 			return enter
-		case young:
-			return stop
+		case young(ref.Stamp):
+			by = now - min(now, cleaning.safeMillis())
+		case p.to == p.from:
+			by = now - min(now, cleaning.dueMillis())
 		}
-		end := min(ref.End, s.Stable)
-		p.to, p.oldest, p.DirtyBytes = end, min(p.oldest, ref.Stamp), p.DirtyBytes+bytesIn(ref, p.to, end)
+		ages, _ := w.ages(s.Root, ref, p.to, by)
+		for _, age := range ages {
+			if young(age.Stamp) {
+				return stop
+			}
+			end := min(age.End, s.Stable)
+			p.to, p.oldest, p.DirtyBytes = end, min(p.oldest, age.Stamp), p.DirtyBytes+bytesIn(ref, p.to, end)
+		}
 		return pass
 	})
-	overdue := cleaning.Overdue().Milliseconds()
 	for _, note := range s.Root.Base.Notes {
 		if note.Stamp == 0 || now-note.Stamp < cleaning.TombstoneMillis {
 			break
@@ -100,7 +114,7 @@ func (w *walk) plan(s Subject, now int64) (p Plan) {
 	// What is too young counts too, or a busy partition would be larger by its last minute. But the base is not written for a sliver.
 	clean := BaseBytes(s.Root, s.Start)
 	log := min(2*p.DirtyBytes, PackedBytes(s.Root, s.Start)-clean)
-	p.Due = p.Due || p.to > p.from && now-p.oldest >= overdue ||
+	p.Due = p.Due || p.to > p.from && now-p.oldest >= cleaning.dueMillis() ||
 		p.DirtyBytes >= leastDirtyBytes && float64(log) >= cleaning.DirtyRatio*float64(clean+log)
 	return p
 }

@@ -41,11 +41,11 @@ type Keeper struct {
 	Backlogged bool
 }
 
-// Ages is what one call of [Keeper.Expire] leaves for the next: when each partition's oldest section was packed. The pages above
-// those of many partitions do not fit the cache, and would be read every few seconds. A stamp only rises, so none expires late for it.
+// Ages is what one call of [Keeper.Expire] leaves for the next: how old each partition's first event may be. The pages above
+// those of many partitions do not fit the cache, and would be read every few seconds.
 type Ages struct{ oldest map[format.Partition]age }
 
-// An age is the stamp of the section that holds a log's start.
+// An age says that no event from a log's start on has a lower stamp, or will get one.
 type age struct{ start, stamp int64 }
 
 func (k Keeper) runEach(ctx context.Context, walks int, attempt func(*walk, int)) error {
@@ -107,22 +107,34 @@ func (k Keeper) Expire(ctx context.Context, h *History, logs []Log, now time.Tim
 	return trims, slices.SortedFunc(maps.Keys(packs.has), format.PackID.Compare), err
 }
 
-// startByAge passes the sections that have been kept for long enough. The result has a stamp only if it found one that has not.
+// startByAge passes the events that have been kept for long enough. The result has a stamp only if it found one that has not.
+//
+// A stamp in the future says nothing. Those events are older than any that follow them, and go with those at the latest.
 func (w *walk) startByAge(root *format.Root, log Log, now int64) (first age, found bool) {
-	first.start = log.Start
-	if log.Retention.Millis < 0 {
+	first = age{log.Start, now}
+	if log.Retention.Millis < 0 || now < log.Retention.Millis {
 		return first, false
 	}
+	by := now - log.Retention.Millis
 	w.visit(root, log.Start, func(ref format.Ref) step {
+		ahead := ref.Stamp-now > store.MaxDateAge.Milliseconds()
 		switch {
-		case now-ref.Stamp >= log.Retention.Millis:
-			first.start = ref.End
+		case ref.Stamp <= by:
+			first.start, found = ref.End, false
+			return pass
+		case ahead && found:
 			return pass
 		case ref.Level > format.SectionLevel:
 			return enter
 		}
-		first.stamp, found = ref.Stamp, true
-		return stop
+		ages, oldest := w.ages(root, ref, first.start, by)
+		for ; len(ages) > 0 && ages[0].Stamp <= by; ages = ages[1:] {
+			first.start = ages[0].End
+		}
+		if first.stamp, found = min(oldest, now), len(ages) > 0; found && !ahead {
+			return stop
+		}
+		return pass
 	})
 	return first, found
 }
@@ -224,7 +236,7 @@ func KeepHead(heads []*format.Pack, head *format.Pack) []*format.Pack {
 
 func headsBytes(heads []*format.Pack) (bytes int64) {
 	for _, head := range heads {
-		bytes += (&piece{sections: head.Sections, aborts: head.Aborts}).memoryBytes()
+		bytes += pieceOf(head).memoryBytes()
 	}
 	return bytes
 }

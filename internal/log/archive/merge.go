@@ -17,10 +17,12 @@ const (
 	maxMerges = 3
 	// maxMergeBytes bounds the batches of a merge, on any node.
 	maxMergeBytes = 32 << 20
-	// sectionBytes is about what a merge holds for each section that it reads, beside the batches.
-	sectionBytes = 256
-	// A merged pack expires with its newest event. It spans at most this fraction of its
-	// retention, so its oldest outstays by 2%.
+	// sectionBytes is about what a merge holds for each section that it reads, beside the batches, and ageBytes for each age.
+	sectionBytes, ageBytes = 256, 64
+	// maxMergeAges bounds those in a head, which its readers have to load too, unless it has so many sections.
+	maxMergeAges = 1 << 16
+	// A merged pack is deleted with its newest event. It spans at most this fraction of its
+	// retention, so the bytes of its oldest outstay by 2%.
 	mergeSpansPerRetention = 64
 	maxMergeSpan           = 6 * time.Hour
 )
@@ -31,10 +33,20 @@ type source struct {
 	partitions []format.Partition
 }
 
+// ages is about how many its head has at most. Each takes two bytes or more.
+func (s source) ages() int64 {
+	perSection := int64(1)
+	for range s.Merges {
+		perSection *= mergeFanIn
+	}
+	return min(int64(len(s.partitions))*(perSection-1), s.Length/2)
+}
+
 // A Merger is some of the newest small packs, read and ready to be joined.
 type Merger struct {
 	sources []source
 	runs    []Run
+	dated   dating
 }
 
 // Gather reads the packs for one merge, or returns nil if there are not enough of them. It passes over those that do not fit its
@@ -44,9 +56,9 @@ func (p *Packer) Gather(ctx context.Context, h *History, retention func(format.P
 		if p.MergeBytes != nil && memoryOf(chosen) > p.MergeBytes() {
 			continue
 		}
-		runs, err := p.readSources(ctx, chosen)
+		merger, err := p.readSources(ctx, chosen)
 		if err == nil {
-			return &Merger{chosen, runs}, failure
+			return merger, failure
 		}
 		failure = err
 	}
@@ -55,7 +67,7 @@ func (p *Packer) Gather(ctx context.Context, h *History, retention func(format.P
 
 func memoryOf(sources []source) (bytes int64) {
 	for _, s := range sources {
-		bytes += s.Length + s.Bytes + int64(len(s.partitions))*sectionBytes
+		bytes += s.Length + s.Bytes + int64(len(s.partitions))*sectionBytes + s.ages()*ageBytes
 	}
 	return bytes
 }
@@ -67,12 +79,11 @@ func (p *Packer) Merge(ctx context.Context, h *History, retention func(format.Pa
 	if m == nil || !slices.ContainsFunc(p.mergeable(h, retention), func(chosen []source) bool { return slices.EqualFunc(chosen, m.sources, same) }) {
 		return notice, nil, nil
 	}
-	var stamp int64
 	var merges uint8
 	for _, s := range m.sources {
-		sources, stamp, merges = append(sources, s.Pack), max(stamp, s.Stamp), max(merges, s.Merges+1)
+		sources, merges = append(sources, s.Pack), max(merges, s.Merges+1)
 	}
-	notice, put := p.start(ctx, m.runs, stamp, h.appending(merges))
+	notice, put := p.start(ctx, m.runs, m.dated, h.appending(merges))
 	return notice, sources, put.Wait().Err
 }
 
@@ -118,10 +129,10 @@ func chooseSources(sources []source, retention Retention) []source {
 	if retention.Millis >= 0 {
 		span = min(span, retention.Millis/mergeSpansPerRetention)
 	}
-	if retention.Cleaning.On { // its oldest is cleaned with its newest too
+	if retention.Cleaning.On {
 		span = min(span, retention.Cleaning.Overdue().Milliseconds()/mergeSpansPerRetention)
 	}
-	var bytes int64
+	var bytes, ages int64
 	var merges uint8
 	alike := 0
 	for i, s := range slices.Backward(sources) {
@@ -131,8 +142,8 @@ func chooseSources(sources []source, retention Retention) []source {
 		if s.Merges == merges {
 			alike++
 		}
-		bytes += s.Bytes
-		if merges == maxMerges || bytes > maxMergeBytes || sources[len(sources)-1].Stamp-s.Stamp > span {
+		bytes, ages = bytes+s.Bytes, ages+s.ages()
+		if merges == maxMerges || bytes > maxMergeBytes || ages > maxMergeAges || sources[len(sources)-1].Stamp-s.Stamp > span {
 			break
 		}
 		if alike == mergeFanIn {
@@ -142,9 +153,10 @@ func chooseSources(sources []source, retention Retention) []source {
 	return nil
 }
 
-// readSources returns the sources' chunks, checked. A small pack is read whole; one that is
+// readSources returns the sources' chunks, checked, and their ages. A small pack is read whole; one that is
 // large because of partitions that are not being merged is read in two steps.
-func (p *Packer) readSources(ctx context.Context, sources []source) (runs []Run, err error) {
+func (p *Packer) readSources(ctx context.Context, sources []source) (*Merger, error) {
+	m := &Merger{sources: sources}
 	var gets []store.Pending
 	for _, s := range sources {
 		front := s.Ref
@@ -157,8 +169,12 @@ func (p *Packer) readSources(ctx context.Context, sources []source) (runs []Run,
 		if err != nil {
 			return nil, err
 		}
+		m.dated.doubted = m.dated.doubted || head.doubted
 		for _, partition := range s.partitions {
 			for _, chunk := range head.of(partition) {
+				for _, age := range head.agesOf(partition, chunk) {
+					m.dated.add(partition, age)
+				}
 				own := got.Cut(chunk.At, chunk.Length)
 				if data, _ := own.Bytes(); int64(len(data)) < chunk.Length {
 					own = store.Do(ctx, p.index.Client, getRequest(chunk, store.Pack))
@@ -167,9 +183,9 @@ func (p *Packer) readSources(ctx context.Context, sources []source) (runs []Run,
 				if err != nil {
 					return nil, err
 				}
-				runs = append(runs, Run{partition, data, format.AbortsIn(head.aborts[partition], chunk.Base, chunk.End)})
+				m.runs = append(m.runs, Run{Partition: partition, Batches: data, Aborts: format.AbortsIn(head.aborts[partition], chunk.Base, chunk.End)})
 			}
 		}
 	}
-	return runs, nil
+	return m, nil
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"time"
 	"unsafe"
 
 	"driftlog/internal/batch"
@@ -35,6 +36,8 @@ type Run struct {
 	Batches   []byte
 	// Aborts are those whose markers are among them.
 	Aborts []format.Abort
+	// Stamp is a time by which they had been appended, or 0 for the present.
+	Stamp int64
 }
 
 // Retention says how much of a partition to keep. A negative field sets no limit.
@@ -66,6 +69,8 @@ type Packer struct {
 	RootBytes func() int64
 	// MergeBytes is the memory that a merge may take just now. Nil sets no limit.
 	MergeBytes func() int64
+	// Earliest is the earliest that the time may be, where its client gives the latest. It may be nil if there is never a doubt.
+	Earliest func() time.Time
 
 	index Index
 	lane  format.LaneID
@@ -77,18 +82,15 @@ func NewPacker(index Index, lane format.LaneID, epoch format.Epoch) *Packer {
 }
 
 // Pack stores runs, which are in log order and follow what h holds, in packs of about
-// targetBytes. Partitions share a pack only if they are of one [kind].
+// targetBytes. Partitions share a pack only if they are of one [kind], and runs only if they have one stamp.
 //
 // A backlog of several packs is written in parallel, so packing speeds up when it falls behind.
 // The notices hold even with an error: they are those of each kind up to its first failure.
 func (p *Packer) Pack(ctx context.Context, h *History, runs []Run, retention func(format.Partition) Retention, targetBytes int64) ([]format.PackNotice, error) {
-	// The store's answers about these runs' segments have been seen, so its clock has passed
-	// their appends, to within its grain. However stale it is, that stays true.
-	now := p.index.Client.Time()
-	if now.IsZero() {
+	now := p.present()
+	if now.stamp == 0 {
 		return nil, errors.New("the store has not said what time it is")
 	}
-	stamp := now.Add(store.DateGrain).UnixMilli()
 
 	rootBytes := int64(math.MaxInt64)
 	if p.RootBytes != nil {
@@ -102,9 +104,18 @@ func (p *Packer) Pack(ctx context.Context, h *History, runs []Run, retention fun
 	}
 	var packs []started
 	for i, class := range groupBy(runs, func(r Run) kind { return kindOf(r.Partition, retention) }) {
-		shares := divide(class, targetBytes)
+		var shares [][]Run
+		for first, j := 0, 1; j <= len(class); j++ {
+			if j == len(class) || class[j].Stamp != class[first].Stamp {
+				shares, first = append(shares, divide(class[first:j], targetBytes)...), j
+			}
+		}
 		for j, share := range shares {
-			notice, put := p.start(ctx, share, stamp, h.appendingWithin(rootBytes))
+			dated := now
+			if stamp := share[0].Stamp; stamp != 0 && stamp < now.stamp {
+				dated = dating{stamp: stamp}
+			}
+			notice, put := p.start(ctx, share, dated, h.appendingWithin(rootBytes))
 			if j < len(shares)-1 { // it copies roots, which only the next of the kind needs
 				h.AddPack(notice, func(format.Partition) bool { return true })
 			}
@@ -124,6 +135,16 @@ func (p *Packer) Pack(ctx context.Context, h *History, runs []Run, retention fun
 	return notices, failure
 }
 
+// present is for events that the store has answered for. Its clock has passed their appends, to within its grain.
+// However stale it is, that stays true. The stamp is 0 if it has never said.
+func (p *Packer) present() dating {
+	now := p.index.Client.Time()
+	if now.IsZero() {
+		return dating{}
+	}
+	return dating{stamp: now.Add(store.DateGrain).UnixMilli(), doubted: p.Earliest != nil && now.Sub(p.Earliest()) > store.DateGrain}
+}
+
 // Disown returns a notice that adds nothing, if h has yet to pass a pack that was begun. A put that
 // was given up may land at any time, and this lets a sweep take that pack for dead.
 func (p *Packer) Disown(h *History) (notice format.PackNotice, needed bool) {
@@ -134,15 +155,16 @@ func (p *Packer) Disown(h *History) (notice format.PackNotice, needed bool) {
 
 // start begins to put one pack. The put is plain: no one else writes this key, and every
 // attempt has the same bytes.
-func (p *Packer) start(ctx context.Context, runs []Run, stamp int64, index indexer) (format.PackNotice, store.Pending) {
+func (p *Packer) start(ctx context.Context, runs []Run, dated dating, index indexer) (format.PackNotice, store.Pending) {
 	pack, batches := layOut(runs)
-	pack.ID, pack.Stamp = p.next, stamp
+	dated.apply(pack)
+	pack.ID = p.next
 	p.next.Number++
 	head := pack.Head()
 	notice, pages := index(pack, head)
 	// A reader that falls out of the tail then waits only for a chunk.
 	if written, err := format.DecodePack(head); err == nil {
-		p.index.Cache.add(place{pack: pack.ID}, &piece{sections: written.Sections, aborts: written.Aborts})
+		p.index.Cache.add(place{pack: pack.ID}, pieceOf(written))
 	}
 	body := slices.Concat([][]byte{head}, batches, pages)
 	return notice, p.index.Client.Start(ctx, store.Request{Op: store.Put, Class: store.Pack, Key: pack.ID.Key(), Body: body})

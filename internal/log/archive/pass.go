@@ -66,11 +66,12 @@ type Pass struct {
 	retention Retention
 	version   int64
 	keys      *keyMap
-	// out is the next pack, and stamp the greatest that its events had. The last of its tombstones that
+	// out is the next pack, and dated the ages of its events. The last of its tombstones that
 	// come from the log is before tombstonesTo. spent says that it ends with one which could otherwise go.
-	out                 batch.Gatherer
-	stamp, tombstonesTo int64
-	spent               bool
+	out          batch.Gatherer
+	dated        dating
+	tombstonesTo int64
+	spent        bool
 }
 
 // A Replacement is one pack of a base.
@@ -79,9 +80,10 @@ type Replacement struct {
 	// Version is that of the base which it is for.
 	Version int64
 
-	batches                      []batch.Batch
-	stamp, tombstonesTo, horizon int64
-	spent                        bool
+	batches               []batch.Batch
+	dated                 dating
+	tombstonesTo, horizon int64
+	spent                 bool
 }
 
 // Run carries out a plan that was made for the subject. If part of the log cannot be read, it cleans what is before that.
@@ -158,13 +160,9 @@ func (p *Pass) drops(r *batch.Record) bool {
 
 // mayKeep reports whether one of the base's packs loses nothing, and has nothing to gain from being joined with another.
 func (p *Pass) mayKeep(ctx context.Context, refs []format.Ref, i int) (keep bool, err error) {
-	ref, last, nextStamp := refs[i], i+1 == len(refs), p.plan.oldest
-	if !last {
-		nextStamp = refs[i+1].Stamp
-	}
-	alone := !p.shareWindow(ref.Stamp, nextStamp) && (i == 0 || !p.shareWindow(refs[i-1].Stamp, ref.Stamp))
+	ref, last := refs[i], i+1 == len(refs)
 	// The last is copied if nothing follows it, so that a notice forgets the notes that have had their time.
-	if i > 0 && ref.Base < refs[i-1].End || ref.Bytes < p.Room.PackBytes/2 && !alone || last && p.plan.to == p.plan.from {
+	if i > 0 && ref.Base < refs[i-1].End || ref.Bytes < p.Room.PackBytes/2 || last && p.plan.to == p.plan.from {
 		return false, nil
 	}
 	keep = true
@@ -177,13 +175,6 @@ func (p *Pass) mayKeep(ctx context.Context, refs []format.Ref, i int) (keep bool
 		return keep, err
 	})
 	return keep, err
-}
-
-// shareWindow reports whether events with two stamps may share a pack, which expires with its newest. The windows are
-// fixed. If only a pack's span were bounded, each pass could add newer events to it, and its oldest would never expire.
-func (p *Pass) shareWindow(a, b int64) bool {
-	window := max(1, p.retention.Millis/mergeSpansPerRetention)
-	return p.retention.Millis < 0 || a/window == b/window
 }
 
 // filter copies the survivors. A pack is cut just after one, so a gap is always at the beginning of a batch.
@@ -199,12 +190,13 @@ func (p *Pass) filter(ctx context.Context, from, to int64) error {
 					p.Work.DroppedEvents++
 					return true
 				}
-				if full = p.out.Events > 0 && (p.out.Bytes >= p.Room.PackBytes || !p.shareWindow(p.stamp, b.stamp)); full {
+				if full = p.out.Events > 0 && p.out.Bytes >= p.Room.PackBytes; full {
 					b.from = r.Offset
 					return false
 				}
 				p.out.Add(b.Batch, r)
-				if p.stamp = max(p.stamp, b.stamp); r.Tombstone && r.Offset >= p.plan.from {
+				p.dated.add(p.Partition, format.Age{End: r.Offset + 1, Stamp: agesAfter(b.ages, r.Offset)[0].Stamp})
+				if r.Tombstone && r.Offset >= p.plan.from {
 					p.tombstonesTo = r.Offset + 1
 				}
 				p.spent = r.Tombstone && r.Offset < p.plan.horizon
@@ -226,14 +218,14 @@ func (p *Pass) flush() error {
 	if len(batches) == 0 {
 		return nil
 	}
-	r := Replacement{p.Partition, p.version, batches, p.stamp, p.tombstonesTo, p.plan.horizon, p.spent}
+	r := Replacement{p.Partition, p.version, batches, p.dated, p.tombstonesTo, p.plan.horizon, p.spent}
 	if err := p.Commit(r); err != nil {
 		return err
 	}
 	for _, b := range batches {
 		p.Work.WrittenBytes += int64(len(b))
 	}
-	p.version, p.stamp, p.tombstonesTo = p.version+1, 0, 0
+	p.version, p.dated, p.tombstonesTo = p.version+1, dating{}, 0
 	return nil
 }
 
@@ -250,7 +242,7 @@ func (p *Packer) Replace(ctx context.Context, root *format.Root, r Replacement) 
 	for i, b := range r.batches {
 		runs[i] = Run{Partition: r.Partition, Batches: b}
 	}
-	notice, put := p.start(ctx, runs, r.stamp, func(pack *format.Pack, head []byte) (format.PackNotice, [][]byte) {
+	notice, put := p.start(ctx, runs, r.dated, func(pack *format.Pack, head []byte) (format.PackNotice, [][]byte) {
 		return index(pack, head, maxMerges, func(_ *pageWriter, _ format.Partition, ref format.Ref) format.Ref { return ref })
 	})
 	ref := notice.Entries[0].Ref

@@ -38,8 +38,14 @@ func checked(ref format.Ref, got store.Result) ([]byte, error) {
 type piece struct {
 	sections []format.Section // in partition order; a page has one
 	aborts   map[format.Partition][]format.Abort
+	ages     map[format.Partition][]format.Age
+	doubted  bool
 	batches  []byte
 	err      error // if it could not be read
+}
+
+func pieceOf(head *format.Pack) *piece {
+	return &piece{sections: head.Sections, aborts: head.Aborts, ages: head.Ages, doubted: head.Doubted}
 }
 
 // openPiece is for a page or a head.
@@ -53,7 +59,7 @@ func openPiece(ref format.Ref, got store.Result) (*piece, error) {
 		if err != nil {
 			return nil, format.InObject(ref.Pack.Key(), err)
 		}
-		return &piece{sections: pack.Sections, aborts: pack.Aborts}, nil
+		return pieceOf(pack), nil
 	}
 	page, err := format.DecodePage(data)
 	if err != nil {
@@ -86,6 +92,9 @@ func (c *piece) memoryBytes() int64 {
 	}
 	for _, aborts := range c.aborts {
 		size += int(unsafe.Sizeof(format.Section{})) + cap(aborts)*int(unsafe.Sizeof(format.Abort{}))
+	}
+	for _, ages := range c.ages {
+		size += int(unsafe.Sizeof(format.Section{})) + cap(ages)*int(unsafe.Sizeof(format.Age{}))
 	}
 	return int64(size)
 }

@@ -10,7 +10,7 @@ import (
 
 // Under retention.bytes or DeleteRecords, a pack's sections die at different times, and one quiet
 // partition could keep the rest in the bucket for ever. So what is left of a sparse pack is copied
-// to a new one. A section keeps its offsets and its stamp, and the pages above it are copied too,
+// to a new one. A section keeps its offsets and its ages, and the pages above it are copied too,
 // up to the root's ref, which the notice replaces. The old pack is then dead by the usual rule.
 
 // These bound the memory of a rewrite, which holds the pages above each section too. A pack with more takes several.
@@ -124,7 +124,7 @@ func (p *Packer) Rewrite(ctx context.Context, h *History, old *format.Pack, runs
 	runs = slices.DeleteFunc(runs, func(r Run) bool { _, found := paths[r.Partition]; return !found })
 
 	// It is out of order among its neighbours, so it is marked as one that no merge may take.
-	notice, put := p.start(ctx, runs, old.Stamp, func(pack *format.Pack, head []byte) (format.PackNotice, [][]byte) {
+	notice, put := p.start(ctx, runs, p.redated(old), func(pack *format.Pack, head []byte) (format.PackNotice, [][]byte) {
 		return index(pack, head, maxMerges, func(pages *pageWriter, partition format.Partition, ref format.Ref) format.Ref {
 			for _, children := range slices.Backward(paths[partition]) {
 				ref = pages.add(partition, replace(children, ref))

@@ -28,15 +28,21 @@ type scan struct {
 	// The gets hold about aheadBytes at most. The chunks that are found follow theirs, up to foundTo.
 	gets                  []chunksGet
 	heldBytes, aheadBytes int64
-	found                 []format.Ref
+	found                 []datedChunk
 	foundTo               int64
 	aborts                map[int64][]format.Abort
+}
+
+// A datedChunk has the ages that cover it.
+type datedChunk struct {
+	format.Ref
+	ages []format.Age
 }
 
 // A chunksGet is neighbouring chunks on their way, and by producer the aborts that concern them.
 type chunksGet struct {
 	span    format.Ref
-	chunks  []format.Ref
+	chunks  []datedChunk
 	aborts  map[int64][]format.Abort
 	pending store.Pending
 }
@@ -44,7 +50,8 @@ type chunksGet struct {
 // A shown batch counts from one offset up to another.
 type shown struct {
 	batch.Batch
-	from, to, stamp int64
+	from, to int64
+	ages     []format.Age
 	// void says that no read_committed consumer is given its events: it is a marker, or was aborted.
 	void bool
 }
@@ -87,8 +94,8 @@ func (s *scan) readAhead(ctx context.Context) error {
 				return err
 			}
 		}
-		get, n := chunksGet{span: s.found[0], aborts: s.aborts}, 1
-		for ; n < len(s.found) && placeOf(s.found[n]) == (place{get.span.Pack, get.span.At + get.span.Length}) && get.span.Length < s.aheadBytes/getsAhead; n++ {
+		get, n := chunksGet{span: s.found[0].Ref, aborts: s.aborts}, 1
+		for ; n < len(s.found) && placeOf(s.found[n].Ref) == (place{get.span.Pack, get.span.At + get.span.Length}) && get.span.Length < s.aheadBytes/getsAhead; n++ {
 			get.span.Length += s.found[n].Length
 		}
 		get.chunks, s.found = s.found[:n], s.found[n:]
@@ -110,7 +117,7 @@ func (s *scan) find(ctx context.Context) error {
 	if s.foundTo >= s.to {
 		return nil
 	}
-	var chunks []format.Ref
+	var chunks []datedChunk
 	err = s.Index.run(ctx, store.CatchUp, func(w *walk) { chunks = w.chunks(subject.Root, s.foundTo, s.to, maxBasePackBytes) })
 	if len(chunks) == 0 {
 		return cmp.Or(err, format.Damaged("partition %v has no pack for offset %d", s.Partition, s.foundTo))
@@ -130,7 +137,7 @@ func (s *scan) find(ctx context.Context) error {
 }
 
 // chunks returns about so many bytes of those that hold the offsets from one up to another, as far as they can be found.
-func (w *walk) chunks(root *format.Root, from, to, maxBytes int64) (chunks []format.Ref) {
+func (w *walk) chunks(root *format.Root, from, to, maxBytes int64) (chunks []datedChunk) {
 	sections, _ := w.sections(root, from, sectionsAhead)
 	whole := true
 	for _, section := range sections {
@@ -144,7 +151,8 @@ func (w *walk) chunks(root *format.Root, from, to, maxBytes int64) (chunks []for
 		}
 		for _, chunk := range after(children, from) {
 			if from < to && maxBytes > 0 {
-				chunks, from, maxBytes = append(chunks, chunk), chunk.End, maxBytes-chunk.Length
+				chunks = append(chunks, datedChunk{chunk, w.open(section).agesOf(root.Partition, chunk)})
+				from, maxBytes = chunk.End, maxBytes-chunk.Length
 			}
 		}
 	}
@@ -159,7 +167,7 @@ func (s *scan) showNext(ctx context.Context, show func(shown) (bool, error)) (mo
 	s.Work.ReadBytes += get.span.Length
 	for _, chunk := range get.chunks {
 		s.GiveWay()
-		data, err := resolver.open(ctx, chunk, got.Cut(chunk.At-get.span.At, chunk.Length))
+		data, err := resolver.open(ctx, chunk.Ref, got.Cut(chunk.At-get.span.At, chunk.Length))
 		if err != nil {
 			return false, err
 		}
@@ -167,7 +175,7 @@ func (s *scan) showNext(ctx context.Context, show func(shown) (bool, error)) (mo
 		for b := batch.First(data); b != nil && s.next < s.to; b = batch.First(data) {
 			data = data[len(b):]
 			end := min(s.to, b.NextOffset())
-			if more, err = show(shown{b, s.next, end, chunk.Stamp, b.Control() || get.aborted(b)}); !more || err != nil {
+			if more, err = show(shown{b, s.next, end, chunk.ages, b.Control() || get.aborted(b)}); !more || err != nil {
 				return false, err
 			}
 			s.next = end

@@ -3,6 +3,7 @@ package chain
 import (
 	"context"
 	"slices"
+	"time"
 
 	"driftlog/internal/format"
 	"driftlog/internal/store"
@@ -43,10 +44,25 @@ func (l Lister) List(ctx context.Context, prefix string, parse KeyParser, before
 	return l.pages(ctx, prefix, "", parse, before, func(p page) { visit(p.objects) })
 }
 
-// A Listed is a key, and the position in it.
+// Slots shows a visitor the slots from one position to another, both included.
+func (l Lister) Slots(ctx context.Context, first, last format.Position, visit func(Listed)) error {
+	after := format.EpochSlotsPrefix(l.Lane, first.Epoch)
+	if first.Slot--; first.Slot >= 0 {
+		after = format.SlotKey(l.Lane, first)
+	}
+	last.Slot++
+	return l.pages(ctx, format.SlotsPrefix(l.Lane), after, format.ParseSlotKey, &last, func(p page) {
+		for _, slot := range p.objects {
+			visit(slot)
+		}
+	})
+}
+
+// A Listed is a key, the position in it, and the store's time for its object.
 type Listed struct {
-	Key string
-	At  format.Position
+	Key      string
+	At       format.Position
+	Modified time.Time
 }
 
 // A page is part of a listing.
@@ -72,7 +88,7 @@ func (l Lister) pages(ctx context.Context, prefix, after string, parse KeyParser
 				p.last = true
 				break
 			}
-			p.objects = append(p.objects, Listed{object.Key, at})
+			p.objects = append(p.objects, Listed{object.Key, at, object.Modified})
 		}
 		if visit(p); p.last {
 			return nil

@@ -45,6 +45,8 @@ type Host struct {
 	// Latest is the time that packs, spills and tombstones are stamped with, and Earliest the one that
 	// they expire by. They may be nil if the store's is never in doubt.
 	Latest, Earliest func() time.Time
+	// PackSpan is longer than events wait for their pack as a rule. Any that have waited longer are dated by their segments, unless it is 0.
+	PackSpan time.Duration
 	// RootBytes is the memory that a partition's root may take, on average. Nil sets no limit.
 	RootBytes func() int64
 	// MergeBytes is as in [archive.Packer].
@@ -83,6 +85,8 @@ type Chores struct {
 	inheritedListed bool
 	// ages is Expire's.
 	ages archive.Ages
+	// soundTo is Rewrite's, for [archive.Keeper.Misdated].
+	soundTo map[format.Partition]int64
 	// sweepStep is how many packs the next Sweep looks at.
 	sweepStep int
 	// hintsFrom is the key after which Reclaim goes on, and noHints says that it last found none.
@@ -100,8 +104,12 @@ type Chores struct {
 	freed []format.PackID
 	// merged are the merges since Expire last began, and overtaken those that it has left for Bury.
 	merged, overtaken []format.PackNotice
-	// sparse are the heads of the packs that Sweep has left for Rewrite.
+	// sparse are the heads of the packs that are left for Rewrite.
 	sparse []*format.Pack
+	// stampedAhead is Expire's word to Rewrite.
+	stampedAhead bool
+	// unpackedSince is zero until Pack or Expire knows that no unpacked event is older.
+	unpackedSince time.Time
 }
 
 func New(host Host) *Chores {
@@ -121,9 +129,9 @@ func New(host Host) *Chores {
 		host: host, client: client, stamp: stamping.Client.Time, lane: lane, epoch: epoch, sweepStep: firstSweepPacks,
 		packer:   archive.NewPacker(stamping, lane, epoch),
 		readBack: readBack{limit: firstReadBack}, attempted: chain.Nowhere, collected: format.Position{Epoch: epoch},
-		resting: map[format.Partition]time.Time{},
+		resting: map[format.Partition]time.Time{}, soundTo: map[format.Partition]int64{},
 	}
-	c.packer.MergeBytes = host.MergeBytes
+	c.packer.MergeBytes, c.packer.Earliest = host.MergeBytes, host.Earliest
 	if host.RootBytes != nil {
 		c.packer.RootBytes = func() (bytes int64) {
 			c.inspect(func(s *fold.State) { bytes = int64(len(s.Partitions())) })
@@ -247,9 +255,11 @@ type unpackedRun struct {
 
 // Pack moves the oldest runs, up to about maxBytes, into packs of about packBytes.
 func (c *Chores) Pack(ctx context.Context, packBytes, maxBytes int64) (packs int, err error) {
+	began := c.stamp()
 	upkeep, err := c.writePacks(ctx, c.snapshot(), packBytes, maxBytes, c.readBack.limit)
 	if c.packFailed = errors.Is(err, store.ErrGivenUp); err == nil && len(upkeep.Packs) > 0 {
 		c.readBack.limit = min(2*c.readBack.limit, math.MaxInt32)
+		c.notePacked(time.UnixMilli(min(began.UnixMilli(), newestStamp(upkeep.Packs))))
 	}
 	return len(upkeep.Packs), c.announce(ctx, upkeep, err)
 }
@@ -300,9 +310,10 @@ func (c *Chores) writePacks(ctx context.Context, s snapshot, packBytes, maxBytes
 		return format.Upkeep{}, err
 	}
 	var runs []archive.Run
+	stamps := c.stamps(ctx, segments, bodies)
 	for i, at := range segments {
 		for _, run := range bySegment[at] {
-			runs = append(runs, archive.Run{Partition: run.partition, Batches: c.packable(run, bodies[i]), Aborts: run.aborts})
+			runs = append(runs, archive.Run{Partition: run.partition, Batches: c.packable(run, bodies[i]), Aborts: run.aborts, Stamp: stamps[i]})
 		}
 	}
 	notices, err := c.packer.Pack(ctx, s.history, runs, s.retention, packBytes)
@@ -364,9 +375,10 @@ func (c *Chores) announceOne(ctx context.Context, notice format.PackNotice, fail
 	return c.announce(ctx, upkeep, failure)
 }
 
-// Rewrite copies some of what is left of a sparse pack, and deletes the pack if that was all. What departed partitions have there it leaves to their lanes.
+// Rewrite copies some of what is left of a sparse or misdated pack, and deletes the pack if that was all. What departed partitions have there it leaves to their lanes.
 // It reports whether there is more to do.
 func (c *Chores) Rewrite(ctx context.Context, inTurnToPack func(func())) (deleted int, more bool, err error) {
+	unread := c.findMisdated(ctx)
 	var old *format.Pack
 	c.locked(func() {
 		if len(c.sparse) > 0 {
@@ -377,7 +389,7 @@ func (c *Chores) Rewrite(ctx context.Context, inTurnToPack func(func())) (delete
 	var counted bool
 	c.inspect(func(s *fold.State) { counted = s.Version.Has(format.Compaction) })
 	if old == nil || !counted {
-		return 0, false, nil
+		return 0, false, unread
 	}
 	var notice format.PackNotice
 	err = c.afresh(ctx, func(s snapshot) error {
@@ -403,7 +415,7 @@ func (c *Chores) Rewrite(ctx context.Context, inTurnToPack func(func())) (delete
 		}
 		more = len(c.sparse) > 0
 	})
-	return deleted, more, err
+	return deleted, more, errors.Join(unread, err)
 }
 
 // Expire applies retention. It leaves for Bury some of the packs that it and DeleteRecords have freed.
@@ -411,7 +423,7 @@ func (c *Chores) Expire(ctx context.Context) (freed int, err error) {
 	var s snapshot
 	var trims []format.Trim
 	var packs []format.PackID
-	now := c.client.Time()
+	now, latest := c.client.Time(), c.stamp()
 	var backlogged bool
 	c.locked(func() { c.merged, backlogged = nil, len(c.freed) >= archive.MaxFreedPacks })
 	damage := c.afresh(ctx, func(fresh snapshot) (err error) {
@@ -421,7 +433,7 @@ func (c *Chores) Expire(ctx context.Context) (freed int, err error) {
 		trims, packs, err = keeper.Expire(ctx, s.history, s.logs(), now)
 		return err
 	})
-	if len(trims) == 0 {
+	if c.noteAges(s, latest); len(trims) == 0 {
 		return 0, damage
 	}
 	// Retention may have been raised through another node, and this one not have heard.

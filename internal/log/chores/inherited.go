@@ -138,19 +138,13 @@ func (c *Chores) isSetAside(at format.Position) (aside bool) {
 // outlived returns the keys of those segments, set aside and behind the horizon, whose events have all
 // been given up. Only a segment's own header says which those are, so one that cannot be read stays.
 func (c *Chores) outlived(ctx context.Context, segments []chain.Listed) (keys []string, failure error) {
-	get := func(key string, length int) store.Pending {
-		return c.client.Start(ctx, store.Request{Op: store.Get, Class: store.Collect, Key: key, Range: store.Range{Length: int64(length)}})
-	}
 	for some := range slices.Chunk(segments, maxBodiesLoading) {
-		var gets []store.Pending
+		var slots []format.Position
 		for _, s := range some {
-			gets = append(gets, get(s.Key, chain.HeadGuessBytes))
+			slots = append(slots, s.At)
 		}
-		for i, s := range some {
-			got := gets[i].Wait()
-			if headBytes, lacks := got.LacksHead(); lacks {
-				got = get(s.Key, headBytes).Wait()
-			}
+		for i, got := range c.heads(ctx, slots) {
+			s := some[i]
 			failure = cmp.Or(failure, got.Err)
 			if segment, err := store.Decode(got, format.DecodeSegment); err == nil && segment.Lane == c.lane && segment.At == s.At {
 				c.inspect(func(state *fold.State) {

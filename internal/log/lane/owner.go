@@ -52,6 +52,9 @@ const Never = chain.Never
 // An Owner is one epoch of a lane, as a pure state machine. It decides what goes into the segments.
 // When they are put, and when they count as committed, is up to the [chain.Owner] in it.
 type Owner struct {
+	// Date says what is known of the store's clock. It may be nil.
+	Date func() format.Date
+
 	*chain.Owner
 	Log
 	// Others may be set before the first event. Without it no segment has needs.
@@ -214,6 +217,9 @@ func (c content) Cut(segment *format.Segment) []byte {
 	body := c.o.draft.cut(segment, c.o.raises.uncommitted)
 	segment.Needs = c.o.needsOf(segment, headBytes)
 	c.o.cutBytes += int64(len(body))
+	if c.o.Date != nil && len(segment.Runs) > 0 {
+		segment.Date = c.o.Date()
+	}
 	if segment.Upkeep.Raise {
 		c.o.raises.uncommitted++
 	}

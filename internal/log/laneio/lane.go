@@ -101,6 +101,7 @@ func New(config Config, state *fold.State, observer Observer) *Lane {
 	l.due, l.packing = newAlarms(), make(chan struct{}, 1)
 	l.owner = lane.NewOwner(state, config.Limits, 0)
 	l.owner.Others = config.Progress
+	l.owner.Date = l.date
 	l.stepper = lane.NewStepper(l.owner, shell{l}, config.Budget, l.began)
 	l.signs.follow(l.owner)
 	l.tenure.begin()

@@ -84,9 +84,18 @@ func (l *Lane) newChores() *chores.Chores {
 		Body:   func(at format.Position) []byte { return tail.Body(format.LaneSlot{Lane: l.ID, At: at}) },
 		Loaded: func(at format.Position, body []byte) { tail.Keep(format.LaneSlot{Lane: l.ID, At: at}, body) },
 		HeldUp: func() bool { return tail.Overflowing(l.ID) },
-		Latest: l.config.Store.Latest, Earliest: l.config.Store.Earliest, RootBytes: l.config.RootBytes,
+		Latest: l.config.Store.Latest, Earliest: l.config.Store.Earliest, RootBytes: l.config.RootBytes, PackSpan: maxUnpackedAge + 2*expiryInterval,
 		MergeBytes: func() int64 { return tail.RoundBytes(true) }, // it too reads back while appends fill the tail
 	})
+}
+
+// date is for the lane's segments.
+func (l *Lane) date() format.Date {
+	latest, now := l.config.Store.Latest(), l.config.Store.Time()
+	if now.IsZero() {
+		return format.Date{}
+	}
+	return format.Date{Millis: now.UnixMilli(), BehindMillis: max(latest.Sub(now), 0).Milliseconds()}
 }
 
 // startChores runs [chores.Chores] until the epoch ends. A new owner leaves the store to its clients' backlog before it
@@ -286,6 +295,9 @@ func (l *Lane) expire() outcome {
 	freed, err := l.chores.Expire(l.ctx)
 	if freed > 0 {
 		ring(l.due.bury)
+	}
+	if l.chores.StampedAhead() {
+		ring(l.due.rewrite)
 	}
 	return outcome{err: err, wait: expiryInterval}
 }

@@ -88,20 +88,22 @@ func (c *ClockCheck) hear(clock *storeClock, sent, answered moment) {
 	c.mu.Lock()
 	c.date = clock.now()
 	date := c.date
-	first, skewed := c.believed.date.IsZero(), c.skew != 0
+	first, skewed := c.believed.date.IsZero(), isLarge(c.skew)
 	c.doubted = !c.believes(sent, answered)
-	switch ahead := date.Sub(answered.wall); {
+	// A slow answer may have been dated at any time since its request was sent.
+	switch ahead := min(max(date.Sub(answered.wall), 0), date.Sub(sent.wall)); {
 	case c.doubted:
-	case ahead.Abs() <= store.MaxDateAge:
+	case max(date.Sub(sent.wall).Abs(), date.Sub(answered.wall).Abs()) <= maxLead:
 		c.skew = 0
-	case first:
+	case ahead.Abs() <= maxLead:
+	case first || isLarge(c.skew) && !isLarge(store.Skew(ahead)):
 		c.skew = store.Skew(ahead)
 	}
 	// A date that is the machine's own time is more likely right than the anchor.
 	if c.lead = 0; !c.doubted && !c.believed.date.IsZero() && date.Sub(answered.wall).Abs() > maxLead {
 		c.lead = c.believed.lead(date, sent, answered)
 	}
-	warn := c.skew != 0 && !skewed
+	warn := isLarge(c.skew) && !skewed
 	complain := c.doubted && answered.elapsed >= c.complainAt
 	if complain {
 		c.complainAt = answered.elapsed + store.ComplaintInterval
@@ -168,7 +170,7 @@ func (c *ClockCheck) latest(now moment) time.Time {
 	other := c.skew.Latest(c.believed.at(now)).Add(store.MaxDateAge)
 	switch {
 	case !c.doubted:
-		return cmp.Or(c.skew, c.lead).Latest(c.date)
+		return c.uncertainty().Latest(c.date)
 	case c.believed.date.IsZero():
 		other = now.wall
 	case min(c.date.Sub(now.wall), c.date.Sub(other)) > maxStandstill:
@@ -184,14 +186,28 @@ func (c *ClockCheck) latest(now moment) time.Time {
 func (c *ClockCheck) Skew() store.Skew {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return cmp.Or(c.skew, c.lead)
+	return c.uncertainty()
 }
+
+// uncertainty joins the skew with a jump since.
+func (c *ClockCheck) uncertainty() store.Skew {
+	switch {
+	case c.lead == 0 || isLarge(c.skew):
+		return c.skew
+	case c.lead < 0 == (c.skew < 0):
+		return c.lead + c.skew
+	}
+	return c.lead
+}
+
+// isLarge reports whether a skew is worth a warning.
+func isLarge(s store.Skew) bool { return time.Duration(s).Abs() > store.MaxDateAge }
 
 // BearOut takes the time of a peer that has no skew.
 func (c *ClockCheck) BearOut(theirs time.Time) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if !c.doubted && theirs.Sub(c.date).Abs() <= store.MaxDateAge {
+	if !c.doubted && theirs.Sub(c.date).Abs() <= min(store.MaxDateAge, time.Duration(c.skew).Abs()/2) {
 		c.skew = 0
 	}
 }

@@ -3,8 +3,6 @@ package remote
 import (
 	"testing"
 	"time"
-
-	"driftlog/test/known"
 )
 
 func TestTheStoresClockIsBelievedOnlyWhileThisMachinesBearItOut(t *testing.T) {
@@ -164,12 +162,27 @@ func TestADateThatIsALittleBehindStampsNothingEarly(t *testing.T) {
 }
 
 func TestANodeThatStartsWhileTheStoreIsALittleBehindStampsNothingEarly(t *testing.T) {
+	for _, off := range []time.Duration{-55 * time.Second, -5 * time.Second, 55 * time.Second} {
+		var c ClockCheck
+		now := moment{wall: time.Date(2030, time.January, 1, 0, 0, 0, 0, time.UTC)}
+		c.hear(&storeClock{newest: now.wall.Add(off)}, now, now)
+		c.BearOut(now.wall) // by a peer whose gateway has the right time
+		if early := now.wall.Sub(c.latest(now)); early > maxLead {
+			t.Errorf("%v off: the stamp is %v early", off, early)
+		}
+		if early := c.Skew().Earliest(c.Time()).Sub(now.wall); early > maxLead {
+			t.Errorf("%v off: things expire %v early", off, early)
+		}
+		if c.hear(&storeClock{newest: now.wall}, now, now); c.Skew() != 0 {
+			t.Errorf("%v off: the skew outlasts the fault", off)
+		}
+	}
+}
+
+func TestASlowFirstAnswerIsNoSkew(t *testing.T) {
 	var c ClockCheck
-	now := moment{wall: time.Date(2030, time.January, 1, 0, 0, 0, 0, time.UTC)}
-	c.hear(&storeClock{newest: now.wall.Add(-55 * time.Second)}, now, now)
-	if early := now.wall.Sub(c.latest(now)); early > time.Minute {
-		t.Errorf("the stamp is %v early", early)
-	} else if early > maxLead {
-		known.Shows(t, "date-behind-at-start", "the stamp is %v early", early)
+	sent := moment{wall: time.Date(2030, time.January, 1, 0, 0, 0, 0, time.UTC)}
+	if c.hear(&storeClock{newest: sent.wall}, sent, moment{sent.wall.Add(10 * time.Second), 10 * time.Second}); c.Skew() != 0 {
+		t.Errorf("the skew is %v", time.Duration(c.Skew()))
 	}
 }
