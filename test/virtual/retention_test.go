@@ -12,7 +12,6 @@ import (
 	"github.com/twmb/franz-go/pkg/kadm"
 	"github.com/twmb/franz-go/pkg/kgo"
 
-	"driftlog/test/known"
 	"driftlog/test/virtual"
 )
 
@@ -194,7 +193,26 @@ func TestSpaceComesBackWhenEachPartitionKeepsOneEvent(t *testing.T) {
 		only.Restart().AwaitReady()
 		time.Sleep(90 * time.Second)
 		if after := packedBytes(t, c); after >= before/2 {
-			known.Shows(t, "trimmed-sections", "packs of %d bytes still have %d, for %d of events", before, after, partitions*eventBytes)
+			t.Errorf("packs of %d bytes still have %d, for %d of events", before, after, partitions*eventBytes)
+		}
+	})
+}
+
+func TestSpaceComesBackWhenMostOfABaseHasExpired(t *testing.T) {
+	virtual.Run(t, func(t *testing.T, c *virtual.Cluster) {
+		const events, eventBytes = 50, 40_000
+		c.Start(1)
+		c.CreateTopic(orders, 1)
+		configure(t, c, orders, "cleanup.policy", "compact,delete", "retention.ms", "200000", "max.compaction.lag.ms", "1000")
+		producer := placingProducer(c)
+		for i := range events {
+			appendToEach(t, producer, orders, 1, fmt.Sprint(i), make([]byte, eventBytes))
+		}
+		time.Sleep(150 * time.Second)
+		appendToEach(t, producer, orders, 1, "new", []byte("paid"))
+		time.Sleep(50*time.Second + retentionActsWithin)
+		if left, records := packedBytes(t, c), c.ReadAll(orders)[0].Records; left > events*eventBytes/4 || len(records) != 1 {
+			t.Errorf("packs have %d bytes for %d events", left, len(records))
 		}
 	})
 }

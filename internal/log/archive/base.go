@@ -64,6 +64,8 @@ type Plan struct {
 	// Tombstones before horizon may go.
 	horizon int64
 	Due     bool
+	// sheds says that the pass is only to copy the base's first pack, which the start has mostly passed.
+	sheds bool
 }
 
 // Plan judges partitions by the store's clock as last seen, which is never ahead. One whose index cannot be read
@@ -116,6 +118,9 @@ func (w *walk) plan(s Subject, now int64) (p Plan) {
 	log := min(2*p.DirtyBytes, PackedBytes(s.Root, s.Start)-clean)
 	p.Due = p.Due || p.to > p.from && now-p.oldest >= cleaning.dueMillis() ||
 		p.DirtyBytes >= leastDirtyBytes && float64(log) >= cleaning.DirtyRatio*float64(clean+log)
+	if refs := after(s.Root.Base.Refs, s.Start); !p.Due && len(refs) > 0 && bytesIn(refs[0], 0, s.Start) >= max(chunkBytes, refs[0].Bytes/2) {
+		return Plan{from: p.from, to: refs[0].End, Due: true, sheds: true}
+	}
 	return p
 }
 

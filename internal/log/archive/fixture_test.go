@@ -163,7 +163,7 @@ func (l *testLane) takeOver(epoch format.Epoch) {
 	l.history = Restore(d.History())
 	l.must(d.Finish())
 	l.packer = NewPacker(Index{Client: l.store, Cache: NewIndexCache(0)}, 0, epoch)
-	l.keeper = Keeper{Index: Index{Client: l.store, Cache: NewIndexCache(IndexCacheBytes)}, Epoch: epoch}
+	l.keeper = Keeper{Index: Index{Client: l.store, Cache: NewIndexCache(IndexCacheBytes)}, Epoch: epoch, Retention: l.retentionOf}
 }
 
 func (l *testLane) must(err error) {

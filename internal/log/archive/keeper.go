@@ -35,6 +35,8 @@ type Keeper struct {
 	// Other lanes delete pages below such a root before this one hears that they are dead, so it is
 	// no failure to miss one. The packs that it may lead to are spared until the root is released.
 	Departed func(format.Partition) bool
+	// Retention is for Sweep.
+	Retention func(format.Partition) Retention
 	// Ages may be nil. It is for one call of Expire at a time.
 	Ages *Ages
 	// Backlogged has Expire move the logs' starts but free no packs, since those of earlier calls are still to be buried.
@@ -219,7 +221,7 @@ func (k Keeper) Sweep(ctx context.Context, committed *History, afterKey string, 
 		swept.To = listed[limit-1].Key
 	}
 	swept.Buried, err = k.bury(ctx, committed, packs, func(pack *format.Pack) {
-		if committed.isSparse(pack) {
+		if committed.isSparse(pack) || k.strands(committed, pack) {
 			swept.Sparse = KeepHead(swept.Sparse, pack)
 		}
 	})

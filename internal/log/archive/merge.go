@@ -89,7 +89,8 @@ func (p *Packer) Merge(ctx context.Context, h *History, retention func(format.Pa
 
 // mergeable has the sources of a merge for each kind that has enough.
 func (p *Packer) mergeable(h *History, retention func(format.Partition) Retention) (merges [][]source) {
-	for _, class := range groupBy(h.Roots(), func(r *format.Root) kind { return kindOf(r.Partition, retention) }) {
+	kindOf := h.kinds(retention, nil)
+	for _, class := range groupBy(h.Roots(), func(r *format.Root) kind { return kindOf(r.Partition) }) {
 		if chosen := chooseSources(newestSections(class, p.lane), retention(class[0].Partition)); len(chosen) > 0 {
 			merges = append(merges, chosen)
 		}

@@ -46,22 +46,6 @@ type Retention struct {
 	Cleaning      Cleaning
 }
 
-// A kind is the partitions that may share a pack: those that expire together. With no time limit
-// that is one topic's, or a deleted topic's bytes could stay for as long as its neighbours did. Cleaning is such a limit.
-type kind struct {
-	Retention
-	topic format.TopicID
-}
-
-func kindOf(p format.Partition, retention func(format.Partition) Retention) kind {
-	k := kind{Retention: retention(p)}
-	k.Cleaning.MaxBatchBytes = 0 // which has no bearing on when events go
-	if k.Millis < 0 && !k.Cleaning.On {
-		k.topic = p.Topic
-	}
-	return k
-}
-
 // A Packer writes the packs of one epoch. The notices from one call must be committed, in
 // order, before the next call.
 type Packer struct {
@@ -103,7 +87,8 @@ func (p *Packer) Pack(ctx context.Context, h *History, runs []Run, retention fun
 		put    store.Pending
 	}
 	var packs []started
-	for i, class := range groupBy(runs, func(r Run) kind { return kindOf(r.Partition, retention) }) {
+	kindOf := h.kinds(retention, runs)
+	for i, class := range groupBy(runs, func(r Run) kind { return kindOf(r.Partition) }) {
 		var shares [][]Run
 		for first, j := 0, 1; j <= len(class); j++ {
 			if j == len(class) || class[j].Stamp != class[first].Stamp {

@@ -89,11 +89,13 @@ type Replacement struct {
 // Run carries out a plan that was made for the subject. If part of the log cannot be read, it cleans what is before that.
 func (p *Pass) Run(ctx context.Context, s Subject, plan Plan) error {
 	p.plan, p.retention, p.version = plan, s.Retention, s.Root.Base.Version
-	unread := p.mapKeys(ctx, max(maxMapReads*p.Room.ReadBytes, BaseBytes(s.Root, s.Start)))
-	if p.plan.to == p.plan.from && (unread != nil || plan.horizon <= s.Start) {
+	var unread error
+	refs := after(s.Root.Base.Refs, s.Start)
+	if plan.sheds {
+		refs = nil // none may be kept
+	} else if unread = p.mapKeys(ctx, max(maxMapReads*p.Room.ReadBytes, BaseBytes(s.Root, s.Start))); p.plan.to == p.plan.from && (unread != nil || plan.horizon <= s.Start) {
 		return unread
 	}
-	refs := after(s.Root.Base.Refs, s.Start)
 	from := s.Start
 	p.out.Next, p.out.MaxBytes = from, s.Retention.Cleaning.MaxBatchBytes
 	for i, ref := range refs {
@@ -155,7 +157,7 @@ func (p *Pass) mapKeys(ctx context.Context, bytes int64) error {
 
 // drops reports whether an event has no place in the base. One with no key is from before the topic was compacted, and stays.
 func (p *Pass) drops(r *batch.Record) bool {
-	return r.Key != nil && r.Offset+1 < p.plan.to && (r.Tombstone && r.Offset < p.plan.horizon || p.keys.supersedes(r.Key, r.Offset))
+	return !p.plan.sheds && r.Key != nil && r.Offset+1 < p.plan.to && (r.Tombstone && r.Offset < p.plan.horizon || p.keys.supersedes(r.Key, r.Offset))
 }
 
 // mayKeep reports whether one of the base's packs loses nothing, and has nothing to gain from being joined with another.

@@ -12,22 +12,53 @@ import (
 // partition could keep the rest in the bucket for ever. So what is left of a sparse pack is copied
 // to a new one. A section keeps its offsets and its ages, and the pages above it are copied too,
 // up to the root's ref, which the notice replaces. The old pack is then dead by the usual rule.
+// Chunks that have been released give way to one [format.StandIn] with no segment, which nobody has cause to follow.
 
 // These bound the memory of a rewrite, which holds the pages above each section too. A pack with more takes several.
 const maxRewriteBytes, maxRewriteSections = 32 << 20, 512
 
 // isSparse reports whether more than half of a pack has been released. It needs no pages.
 func (h *History) isSparse(pack *format.Pack) bool {
-	var kept, keptFrom int64
+	var all, released int64
 	for _, section := range pack.Sections {
-		sum := summarize(section.Refs)
-		if root := h.Root(section.Partition); root != nil && sum.End > root.LogFrom() || inBase(root, pack.ID, sum.End) {
-			kept += sum.Bytes
-		} else {
-			keptFrom += sum.Bytes
+		bytes := summarize(section.Refs).Bytes
+		if all += bytes; !h.mayNeed(pack.ID, section) {
+			released += bytes
+		} else if dead, kept := h.cut(section); len(dead) > 0 && len(kept) > 0 { // a base is left to its passes
+			released += summarize(dead).Bytes
 		}
 	}
-	return keptFrom > kept
+	return 2*released > all
+}
+
+// mayNeed is false if all of a section has been released.
+func (h *History) mayNeed(pack format.PackID, s format.Section) bool {
+	root, end := h.Root(s.Partition), s.Refs[len(s.Refs)-1].End
+	return root != nil && end > root.LogFrom() || inBase(root, pack, end)
+}
+
+// cut divides a section's chunks where the log begins, unless there is next to nothing before that.
+func (h *History) cut(s format.Section) (dead, kept []format.Ref) {
+	dead = before(s.Refs, h.Root(s.Partition).LogFrom())
+	if len(dead) == 0 || summarize(dead).Bytes < chunkBytes {
+		return nil, s.Refs
+	}
+	return dead, s.Refs[len(dead):]
+}
+
+// strands reports whether a pack would keep for ever the bytes of a topic that has been deleted, or whose events there have been.
+// Those that only retention.bytes has passed wait until the pack is sparse, or it would be copied for each of its topics.
+func (k Keeper) strands(h *History, pack *format.Pack) bool {
+	var lasts, deleted bool
+	for _, sections := range groupBy(pack.Sections, func(s format.Section) format.TopicID { return s.Partition.Topic }) {
+		p := sections[0].Partition
+		if slices.ContainsFunc(sections, func(s format.Section) bool { return h.mayNeed(pack.ID, s) }) {
+			lasts = lasts || k.Retention(p).forEver()
+		} else {
+			deleted = deleted || h.Root(p) == nil || k.Retention(p).Bytes < 0
+		}
+	}
+	return lasts && deleted
 }
 
 // Salvage reads, up to about maxRewriteBytes, the sections of a pack that h still points at.
@@ -44,15 +75,23 @@ func (k Keeper) Salvage(ctx context.Context, h *History, pack *format.Pack, repl
 		return nil, pinned, err
 	}
 	var chunks []format.Ref
+	var places []int
 	var bytes int64
 	for i := 0; i < min(len(needed), maxRewriteSections) && bytes < maxRewriteBytes; i++ {
-		for _, chunk := range needed[i].Refs {
+		dead, kept := h.cut(needed[i])
+		if len(dead) > 0 {
+			sum := summarize(dead)
+			gone := format.StandIn{Partition: needed[i].Partition, Base: sum.Base, End: sum.End, MaxTimestamp: sum.MaxTimestamp}
+			runs = append(runs, Run{Partition: gone.Partition, Batches: gone.Encode()})
+		}
+		for _, chunk := range kept {
+			places = append(places, len(runs))
 			run := Run{Partition: needed[i].Partition, Aborts: format.AbortsIn(pack.Aborts[needed[i].Partition], chunk.Base, chunk.End)}
 			chunks, runs, bytes = append(chunks, chunk), append(runs, run), bytes+chunk.Length
 		}
 	}
 	for i, got := range k.getChunks(ctx, chunks) {
-		if runs[i].Batches, err = checked(chunks[i], got); err != nil {
+		if runs[places[i]].Batches, err = checked(chunks[i], got); err != nil {
 			return nil, pinned, err
 		}
 	}

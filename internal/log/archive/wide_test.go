@@ -56,6 +56,6 @@ func TestSmallTopicsThatAreKeptForEverShareTheirPacks(t *testing.T) {
 	}
 	l.must(l.pack(PackBytes))
 	if packs := len(l.store.keys()); packs > topics/10 {
-		known.Shows(t, "topics-kept-for-ever", "ten bytes in each of %d topics took %d puts", topics, packs)
+		t.Errorf("ten bytes in each of %d topics took %d puts", topics, packs)
 	}
 }

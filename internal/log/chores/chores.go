@@ -220,7 +220,8 @@ func missingIn(err error) (keys []string) {
 
 // keeper is for work on one snapshot.
 func (c *Chores) keeper(s snapshot) archive.Keeper {
-	return archive.Keeper{Index: c.host.Index, Lane: c.lane, Epoch: c.epoch, Departed: func(p format.Partition) bool {
+	retention := func(p format.Partition) archive.Retention { return c.host.Topics.Retention(p.Topic) }
+	return archive.Keeper{Index: c.host.Index, Lane: c.lane, Epoch: c.epoch, Retention: retention, Departed: func(p format.Partition) bool {
 		_, found := slices.BinarySearchFunc(s.departed, p, func(d format.Departure, p format.Partition) int { return d.Partition.Compare(p) })
 		return found
 	}}
