@@ -25,10 +25,11 @@ type Record struct {
 	// Tombstone says that it has a key and a null value.
 	Tombstone bool
 
-	// created is its producer's timestamp, and content its key, value and headers as they are encoded.
+	// created is its producer's timestamp, and content its key, value and headers as they are encoded, but for any rest.
 	created    int64
 	attributes byte
 	content    []byte
+	rest       remainder
 }
 
 // Each shows visit the batch's records from an offset on, each once, until it returns false. It may wait for its turn to decompress.
@@ -43,7 +44,7 @@ func (b Batch) Each(from int64, visit func(*Record) (more bool)) error {
 			if r.position+length > maxBytes {
 				return ErrInflatesTooFar
 			}
-			if !record.parse(b, r.take(length, &scratch)) {
+			if !record.read(b, r, length, &scratch) {
 				r.refuse("a record is cut short or garbled")
 				return r.err
 			}
@@ -114,6 +115,8 @@ func (r *Record) parse(b Batch, data []byte) (ok bool) {
 type Gatherer struct {
 	// MaxBytes is the topic's max.message.bytes, or 0 for no limit.
 	MaxBytes int
+	// CleanTo is the end of the batches that come from a base.
+	CleanTo int64
 	// Next is the offset after its last event, or where it is to begin.
 	Next int64
 	// Events is how many it has, and Bytes about their size.
@@ -123,6 +126,8 @@ type Gatherer struct {
 	// open is the batch that is being filled. It is not compressed yet, and is empty if there is none.
 	open  Batch
 	count uint32
+	// large is the record whose content is to follow it, if any.
+	large *Record
 	// maxOpenBytes is the size that the open batch may have once it is compressed.
 	maxOpenBytes int
 	source       source
@@ -141,9 +146,13 @@ type source struct {
 // Add takes a record of a batch. It must not be before Next. A marker stays a batch of its own, and its producer's.
 func (g *Gatherer) Add(from Batch, r *Record) {
 	s, maxBytes := &g.source, max(len(from), min(cmp.Or(g.MaxBytes, math.MaxInt), max(joinedBytes, len(from)+grownBytes)))
+	splits := g.Splits(from)
+	if splits {
+		maxBytes = max(g.MaxBytes, joinedBytes)
+	}
 	if s.end != from.NextOffset() {
 		alone := len(from) > joinedBytes/2 || maxBytes < joinedBytes
-		if alone || s.alone || len(g.open)+len(r.content) > joinedBytes-grownBytes {
+		if alone || s.alone || len(g.open)+r.contentBytes() > joinedBytes-grownBytes {
 			g.close()
 		}
 		*s = source{end: from.NextOffset(), alone: alone, done: len(g.done), bytes: g.Bytes, next: g.Next}
@@ -151,12 +160,23 @@ func (g *Gatherer) Add(from Batch, r *Record) {
 	if len(g.open) > 0 && !g.fits(from, r) {
 		g.close()
 	}
-	g.maxOpenBytes = maxBytes
-	g.put(from, r)
-	g.Events++
-	if s.taken++; s.alone && s.taken == from.Count() && s.next <= from.BaseOffset() && !from.Control() {
-		g.preferCopy(from)
+	g.maxOpenBytes, g.Events, s.taken = maxBytes, g.Events+1, s.taken+1
+	whole := s.alone && s.taken == from.Count() && s.next <= from.BaseOffset() && !from.Control() && !splits
+	switch large := r.rest.bytes > 0 || len(r.content) > largeRecordBytes; {
+	case large && whole:
+		g.copy(from)
+	case large:
+		g.putLarge(from, r)
+	default:
+		if g.put(from, r); whole {
+			g.preferCopy(from)
+		}
 	}
+}
+
+// Splits reports whether a batch is to be divided although it loses nothing. An earlier release gathered past the topic's limit.
+func (g *Gatherer) Splits(b Batch) bool {
+	return g.MaxBytes > 0 && len(b) > max(g.MaxBytes, joinedBytes) && len(b) < 3*gatheredBytes && b.Count() > 1 && b.NextOffset() <= g.CleanTo
 }
 
 // preferCopy is for a batch that has lost no event. Its records are kept as their producer compressed them,
@@ -169,6 +189,12 @@ func (g *Gatherer) preferCopy(from Batch) {
 			return
 		}
 	}
+	g.copy(from)
+}
+
+// copy puts a batch in place of all that has been taken from it.
+func (g *Gatherer) copy(from Batch) {
+	s := &g.source
 	g.done, g.Bytes, g.Next, g.open = g.done[:s.done], s.bytes, s.next, g.open[:0]
 	g.skipTo(from.BaseOffset(), from.LeaderEpoch())
 	b := slices.Clone(from)
@@ -190,8 +216,10 @@ func (g *Gatherer) put(from Batch, r *Record) {
 	var deltas [2 * binary.MaxVarintLen64]byte
 	head := binary.AppendVarint(binary.AppendVarint(deltas[:0], r.created-g.open.FirstTimestamp()), r.Offset-g.open.BaseOffset())
 	had := len(g.open)
-	g.open = binary.AppendVarint(g.open, int64(1+len(head)+len(r.content)))
-	g.open = append(append(append(g.open, r.attributes), head...), r.content...)
+	g.open = binary.AppendVarint(g.open, int64(1+len(head)+r.contentBytes()))
+	if g.open = append(append(g.open, r.attributes), head...); g.large == nil {
+		g.open = append(g.open, r.content...)
+	}
 
 	timestamp := from.timestampOf(r.created - from.FirstTimestamp())
 	binary.BigEndian.PutUint64(g.open[maxTimestampAt:], uint64(max(g.open.MaxTimestamp(), timestamp)))
@@ -246,12 +274,12 @@ func (g *Gatherer) close() {
 	}
 	binary.BigEndian.PutUint32(g.open[lastDeltaAt:], uint32(g.Next-1-g.open.BaseOffset()))
 	binary.BigEndian.PutUint32(g.open[57:], g.count)
-	b := deflated(g.open, Levels{})
+	b := g.deflated(Levels{})
 	if len(b) > g.maxOpenBytes && g.count > 0 {
 		if g.Next-g.open.BaseOffset() > 1 {
 			g.split()
 			return
-		} else if harder := deflated(g.open, hardest); len(harder) < len(b) {
+		} else if harder := g.deflated(hardest); len(harder) < len(b) {
 			b = harder
 		}
 	}
@@ -282,20 +310,22 @@ func (g *Gatherer) split() {
 }
 
 // hardest is for an event that is too large by itself at the usual level.
-var hardest = Levels{Gzip: 9, LZ4: 17, Zstd: 22}
+var hardest = Levels{Gzip: 9, LZ4: 17, Zstd: widestZstdLevel}
 
-// deflated returns a copy of a batch whose records have yet to be put in its codec.
-func deflated(b Batch, levels Levels) Batch {
+// deflated returns a copy of the open batch, with its records in its codec.
+func (g *Gatherer) deflated(levels Levels) Batch {
+	b, large := g.open, cmp.Or(g.large, &Record{})
 	if b.Codec() == Uncompressed {
-		return bytes.Clone(b)
+		return slices.Concat(b, large.content)
 	}
 	d := deflaters.Get().(*deflater)
 	defer d.recycle()
 	d.output.bytes, d.output.maxBytes = append(d.output.bytes[:0], b[:HeaderBytes]...), math.MaxInt
-	sink := d.openFor(len(b)-HeaderBytes, b.Codec(), levels[b.Codec()])
+	sink := d.openFor(len(b)-HeaderBytes+large.contentBytes(), b.Codec(), levels[b.Codec()])
 	for some := range slices.Chunk(b[HeaderBytes:], inflateBufferBytes) {
 		_, _ = sink.Write(some) // only its output could fail it
 	}
+	large.writeContent(sink)
 	if err := sink.Close(); err != nil {
 		panic("batch: a codec has failed in memory: " + err.Error())
 	}

@@ -76,12 +76,21 @@ func (t *tier) read(b Batch, read func(*recordReader) error) error {
 	defer t.inflaters.Put(in)
 	defer in.forget()
 
-	source, err := in.open(b.Codec(), b[HeaderBytes:])
+	in.batch = b
+	if err := in.begin(); err != nil {
+		return err
+	}
+	return read(&in.records)
+}
+
+// begin puts its reader at the first record of its batch.
+func (in *inflater) begin() error {
+	source, err := in.open(in.batch.Codec(), in.batch[HeaderBytes:])
 	if err != nil {
 		return inflateError(err)
 	}
-	in.records = recordReader{source: source, compressed: &in.compressed, buffer: in.buffer[:], maxBytes: int64(t.maxBytes)}
-	return read(&in.records)
+	in.records = recordReader{source: source, compressed: &in.compressed, inflater: in, buffer: in.buffer[:], maxBytes: int64(in.maxBytes)}
+	return nil
 }
 
 func inflateError(err error) error {
@@ -96,6 +105,7 @@ func inflateError(err error) error {
 // An inflater keeps the codecs' state from one batch to the next.
 type inflater struct {
 	maxBytes   int
+	batch      Batch
 	compressed bytes.Reader
 	gzip       gzip.Reader
 	snappy     snappyReader
@@ -143,6 +153,7 @@ func isPortableLZ4(data []byte) bool {
 
 // forget lets go of the batch, so that a pooled inflater does not keep it alive.
 func (in *inflater) forget() {
+	in.batch = nil
 	in.compressed.Reset(nil)
 	in.snappy.reset(nil, 0)
 	if in.zstd != nil {

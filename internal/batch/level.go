@@ -14,6 +14,9 @@ type Levels [Zstd + 1]int32
 // DefaultLevels are Kafka's.
 var DefaultLevels = Levels{Gzip: -1, LZ4: 9, Zstd: 3}
 
+// widestZstdLevel is past Kafka's range. It has the window that its clients have at level 19.
+const widestZstdLevel = 23
+
 // A leveledWriter is the last compressor that a deflater made for a level other than the default.
 type leveledWriter struct {
 	codec  Codec
@@ -24,7 +27,7 @@ type leveledWriter struct {
 	}
 }
 
-// openAt is open with the encoder's nearest level. The level is in Kafka's range, so no option fails.
+// openAt is open with the encoder's nearest level. No option fails for a level in Kafka's range.
 func (d *deflater) openAt(codec Codec, level int32) io.WriteCloser {
 	if level == 0 || level == DefaultLevels[codec] {
 		return d.open(codec)
@@ -42,9 +45,12 @@ func (d *deflater) openAt(codec Codec, level int32) io.WriteCloser {
 			l.writer = w
 		case Zstd:
 			// The encoder's best level needs more memory than a turn to decompress is given.
-			nearest := min(zstd.EncoderLevelFromZstd(int(level)), zstd.SpeedBetterCompression)
+			nearest, window := min(zstd.EncoderLevelFromZstd(int(level)), zstd.SpeedBetterCompression), zstdWindowBytes
+			if level == widestZstdLevel {
+				window = usualInflatedBytes
+			}
 			l.writer, _ = zstd.NewWriter(nil, zstd.WithEncoderConcurrency(1), zstd.WithLowerEncoderMem(true),
-				zstd.WithWindowSize(zstdWindowBytes), zstd.WithEncoderCRC(false), zstd.WithEncoderLevel(nearest))
+				zstd.WithWindowSize(window), zstd.WithEncoderCRC(false), zstd.WithEncoderLevel(nearest))
 		}
 	}
 	l.writer.Reset(&d.output)

@@ -26,6 +26,8 @@ type recordReader struct {
 
 	// compressed is what the source has yet to read.
 	compressed *bytes.Reader
+	// inflater is nil if the records are not compressed.
+	inflater *inflater
 }
 
 // An outline is what a walk learns of one record.

@@ -28,8 +28,8 @@ func (h *History) kinds(retention func(format.Partition) Retention, runs []Run) 
 	}
 	for p, root := range h.roots {
 		var bytes int64
-		if n := len(root.Refs); runs == nil && n > 0 && root.Refs[n-1].Level == format.SectionLevel && root.Refs[n-1].Merges == 0 {
-			bytes = root.Refs[n-1].Bytes
+		if n := len(root.Refs); runs == nil && n > 0 && root.Refs[n-1].Level == format.SectionLevel {
+			bytes = root.Refs[n-1].Bytes / packsIn(root.Refs[n-1])
 		}
 		count(p, bytes)
 	}

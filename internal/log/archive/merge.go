@@ -34,12 +34,15 @@ type source struct {
 }
 
 // ages is about how many its head has at most. Each takes two bytes or more.
-func (s source) ages() int64 {
-	perSection := int64(1)
-	for range s.Merges {
-		perSection *= mergeFanIn
+func (s source) ages() int64 { return min(int64(len(s.partitions))*(packsIn(s.Ref)-1), s.Length/2) }
+
+// packsIn is about how many have been merged into a section's.
+func packsIn(section format.Ref) int64 {
+	packs := int64(1)
+	for range section.Merges {
+		packs *= mergeFanIn
 	}
-	return min(int64(len(s.partitions))*(perSection-1), s.Length/2)
+	return packs
 }
 
 // A Merger is some of the newest small packs, read and ready to be joined.

@@ -97,7 +97,7 @@ func (p *Pass) Run(ctx context.Context, s Subject, plan Plan) error {
 		return unread
 	}
 	from := s.Start
-	p.out.Next, p.out.MaxBytes = from, s.Retention.Cleaning.MaxBatchBytes
+	p.out.Next, p.out.MaxBytes, p.out.CleanTo = from, s.Retention.Cleaning.MaxBatchBytes, s.Root.CleanTo()
 	for i, ref := range refs {
 		if keep, err := p.mayKeep(ctx, refs, i); err != nil {
 			return err
@@ -169,7 +169,9 @@ func (p *Pass) mayKeep(ctx context.Context, refs []format.Ref, i int) (keep bool
 	}
 	keep = true
 	err = p.scan(ctx, ref.Base, ref.End, 1, func(b shown) (bool, error) {
-		keep = !b.void
+		if keep = !b.void && !p.out.Splits(b.Batch); !keep {
+			return false, nil
+		}
 		err := b.each(func(r *batch.Record) bool {
 			keep = !p.drops(r)
 			return keep
