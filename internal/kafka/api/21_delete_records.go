@@ -30,7 +30,7 @@ func (s *Server) deleteRecords(ctx context.Context, req *kmsg.DeleteRecordsReque
 		resp.Topics[i] = kmsg.DeleteRecordsResponseTopic{Topic: topic.Topic, Partitions: partitions}
 		for j, asked := range topic.Partitions {
 			partition, code := finder.partition(wire.TopicRef{Name: topic.Topic}, asked.Partition)
-			if known := s.backend.Topics.TopicByName(topic.Topic); code == 0 && known != nil && !known.Settings.Deletes {
+			if known := s.backend.Topics.TopicByName(topic.Topic); code == 0 && known != nil && known.Settings.Cleaning.On && !known.Settings.Deletes {
 				code = kerr.PolicyViolation.Code // it would take keys' last values
 			}
 			partitions[j] = kmsg.DeleteRecordsResponseTopicPartition{Partition: asked.Partition, LowWatermark: -1, ErrorCode: code}

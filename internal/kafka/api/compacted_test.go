@@ -25,10 +25,10 @@ func TestACompactedTopicRefusesAnEventWithNoKey(t *testing.T) {
 	expectCode(t, "with a null key", outcomes[1].ErrorCode, kerr.InvalidRecord)
 }
 
-func TestRecordsAreDeletedOnlyIfThePolicyHasDelete(t *testing.T) {
+func TestRecordsAreDeletedUnlessTheTopicIsOnlyCompacted(t *testing.T) {
 	s := startTCP(t)
 	req := &kmsg.DeleteRecordsRequest{Version: 2, Topics: []kmsg.DeleteRecordsRequestTopic{{Topic: "events", Partitions: make([]kmsg.DeleteRecordsRequestTopicPartition, 1)}}}
-	for policy, want := range map[string]*kerr.Error{"compact": kerr.PolicyViolation, "compact,delete": nil} {
+	for policy, want := range map[string]*kerr.Error{"compact": kerr.PolicyViolation, "compact,delete": nil, "": nil} {
 		s.setForEvents("cleanup.policy", policy)
 		expectCode(t, policy, ask[*kmsg.DeleteRecordsResponse](s.dial(), req).Topics[0].Partitions[0].ErrorCode, want)
 	}

@@ -98,11 +98,18 @@ func TestAKeyThatIsRotatedInItsFileIsFound(t *testing.T) {
 	mustClaim(t, b, "after", body("x"))
 }
 
-func TestRequestsAreSignedByTheStoresClock(t *testing.T) {
+func TestRequestsAreSignedByTheStoresClock(t *testing.T) { signByTheStoresClock(t, nil) }
+
+func TestRequestsAreSignedByTheStoresClockBehindAProxyThatAddsAge(t *testing.T) {
+	signByTheStoresClock(t, []string{"0"})
+}
+
+func signByTheStoresClock(t *testing.T, age []string) {
 	const tolerance = 15 * time.Minute
 	var skew atomic.Int64
 	local, _ := serve(t, localstore.Config{})
 	b := open(t, localURL, serveHandler(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		w.Header()["Age"] = age
 		local.SetClockSkew(time.Duration(skew.Load()))
 		now := time.Now().Add(time.Duration(skew.Load()))
 		if signed, _ := time.Parse("20060102T150405Z", r.Header.Get("X-Amz-Date")); now.Sub(signed).Abs() > tolerance {

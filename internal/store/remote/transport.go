@@ -96,6 +96,7 @@ func (t *Transport) noteAnswer(resp *http.Response, sent moment) {
 		t.noteDate(resp.Header.Get("Date"))
 		t.clockCheck.hear(&t.clock, sent, thisMoment())
 	case status < http.StatusInternalServerError: // a 5xx may be a proxy's
+		resp.Header.Del("Age") // some proxies add it to every answer, and the SDK would then never sign by this one's date
 		if date, err := http.ParseTime(resp.Header.Get("Date")); err == nil {
 			t.ahead.Store(int64(time.Until(date))) // credentials expire by the clock that refuses them
 		}
