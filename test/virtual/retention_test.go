@@ -195,6 +195,11 @@ func TestSpaceComesBackWhenEachPartitionKeepsOneEvent(t *testing.T) {
 		if after := packedBytes(t, c); after >= before/2 {
 			t.Errorf("packs of %d bytes still have %d, for %d of events", before, after, partitions*eventBytes)
 		}
+		for _, p := range c.ReadAll(orders) {
+			if len(p.Records) != 1 {
+				t.Errorf("a partition has %d events", len(p.Records))
+			}
+		}
 	})
 }
 

@@ -175,8 +175,8 @@ func (c *Chores) LetGo(ctx context.Context) (deleted int, err error) {
 	if len(logs)+len(upkeep.Copies) == 0 {
 		return 0, err
 	}
-	// This is only to find the packs. If other lanes have deleted pages that lead to them, a sweep will.
-	_, freed, _ := c.keeper(s).Expire(ctx, history, logs, c.client.Time())
+	// This is only to find the packs. If other lanes have deleted pages that lead to them, a sweep will, and that is no failure.
+	_, freed, unread := c.keeper(s).Expire(ctx, history, logs, c.client.Time())
 	for _, root := range upkeep.Copies {
 		freed = appendUpTo(maxLeftFor, freed, c.keeper(s).Dropped(ctx, history.Root(root.Partition), root))
 	}
@@ -188,7 +188,7 @@ func (c *Chores) LetGo(ctx context.Context) (deleted int, err error) {
 		return 0, err
 	}
 	deleted, failure := c.bury(ctx, slices.Compact(freed))
-	return deleted, errors.Join(err, failure)
+	return deleted, errors.Join(err, unread, failure)
 }
 
 // Reclaim looks through the hints that packs are sparse. It leaves for Rewrite those in which partitions that have come
