@@ -41,7 +41,7 @@ Empty batches are left only for a gap of over 2³¹ offsets, or one that a batch
 **A note cannot know its own time.** If a pass wrote the time into its notice, an owner that was paused for a day before the commit would have a tombstone go at once. So a note is
 committed with no time, and a later notice gives it one.
 
-**Windows must be fixed.** Under `compact,delete` a pack expires with its newest event. If only its span were bounded, each pass could add newer events, and its oldest would never go.
+**Windows must be fixed.** Under `compact,delete` a pack expires with its newest event. If only its span were bounded, each pass could add newer events, and its oldest would never go. [Ages](ages.md) have since replaced the windows.
 Events share a pack only within one sixty-fourth of the retention, counted from 1970.
 
 **Which refs a departed root keeps is for the fold to choose.** The chore first cut the copy down to what its own root had. The simulator had the partition come back and leave

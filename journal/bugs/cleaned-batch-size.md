@@ -18,4 +18,4 @@ which is for most batches of over 32 events behind a gap.
 **What it costs.** Events that came in batches of one are no longer compressed together, and each over 440 bytes keeps its header: 6% of an event of 1 KB. Kafka's logs are the same.
 
 **What it leaves.** If a batch loses an event, and one survivor by itself then compresses to more than the whole batch did even at the highest level, that survivor's batch grows.
-Kafka compresses such a batch anew too. Batches that an earlier release has gathered are not split.
+Kafka compresses such a batch anew too. That is [`survivor-outgrows`](survivor-outgrows.md).

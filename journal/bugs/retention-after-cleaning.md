@@ -1,11 +1,11 @@
 # Cleaned events outlive a new retention
 
-**This bug is open, as `retention-after-cleaning`. No fix has been tried yet.**
-
 **How it showed.** In an independent test of real processes, an event of 169 s was served with 90 s of retention.
 
-**The cause,** by reading. A pass joins events of any age, and stamps the pack with the newest.
+**The cause.** A pass joins events of any age, and stamps the pack with the newest.
 
-**Left to try.** The same marks as [for merging](retention-after-merging.md).
+**The fix.** A pass gives each survivor's [age](../ages.md) to the new head.
 
-**The test.** `TestANewRetentionAppliesToAnOldEventThatWasCleanedWithANewOne` is expected to fail.
+**The tests.** `TestANewRetentionAppliesToAnOldEventThatWasCleanedWithANewOne` and `TestAgesStayFewAndCloseHoweverOftenTheyAreThinned`.
+
+**The cost.** A few thousand ages in a head at most. The start can now lie inside a joined batch, as it can after DeleteRecords.

@@ -1,11 +1,15 @@
 # Downtime starts the retention of unpacked events again
 
-**This bug is open, as `retention-after-downtime`. No fix has been tried yet.**
-
 **How it showed.** In an independent test of real processes, an event outlived its retention by as long as the only node was stopped.
 
-**The cause,** by reading. `Packer.Pack` stamps inherited segments with the present.
+**The cause.** `Packer.Pack` stamps inherited segments with the present.
 
-**Left to try.** Stamp them by the store's time of the newest of them.
+A pause, an outage of the store and failing puts of packs did the same under one owner.
 
-**The test.** `TestEventsFromJustBeforeAStopExpireOnTime` is expected to fail.
+**The fix.** Events that have waited over 35 s for their pack get [the store's time of their segments](../ages.md#late-packs), as far as their writer trusted it.
+
+**The tests.** `TestEventsFromJustBeforeAStopExpireOnTime` and `TestEventsThatCouldNotBePackedForAWhileExpireOnTime`. That none goes early:
+`TestInheritedEventsAreDatedByTheStoreAsFarAsTheirWriterTrustedIt`, `TestAnInheritedEventIsNoOlderThanTheLandingOfTheSegmentsBeforeIt` and the simulator.
+
+**The cost.** Nine bytes in a segment, a get before a new owner's first pack, and a listing and more gets before a late one.
+Segments of an earlier build, or written while the clock was doubted, still count from their pack. Those in a copy of a bucket count from the copying.

@@ -1,11 +1,11 @@
 # Merged events outlive a lowered retention
 
-**This bug is open, as `retention-after-merging`. No fix has been tried yet.**
-
 **How it showed.** In an independent test of real processes, an event of 296 s was served with 150 s of retention.
 
-**The cause,** by reading. `Packer.Merge` gives all events the newest stamp, and its span was bounded by the earlier retention.
+**The cause.** `Packer.Merge` gives all events the newest stamp, and its span was bounded by the earlier retention.
 
-**Left to try.** Keep coarse marks of offset and time in a pack.
+**The fix.** A merged pack's head keeps [the ages](../ages.md) of its sources. Retention and the lags of compaction go by those.
 
-**The test.** `TestALoweredRetentionAppliesToEventsWhosePacksWereMerged` is expected to fail.
+**The tests.** `TestALoweredRetentionAppliesToEventsWhosePacksWereMerged`, `TestMergedEventsExpireNeitherEarlyNorLateUnderAnyRetention` and `TestMergedEventsAreCleanedByTheirOwnAges`.
+
+**The cost.** About four bytes of head for each section that is merged, and fewer merges on a lane that is both wide and quiet. Packs that an earlier build has merged have no ages.

@@ -15,7 +15,4 @@ A review of that fix found the mirror case: a date that was a little behind stam
 
 **Cost.** After a lasting step, things expire that much late for up to two hours, and a takeover starts a transaction's time again.
 
-**What is left.** A jump of up to 3 s is believed, as is one to the machine's own time, and one that is under way when a node starts.
-
-An independent test showed the case of a node that starts meanwhile: events with 80 s of retention were gone after 52 to 57 s, in four runs of four. It is open as `date-behind-at-start`.
-`TestANodeThatStartsWhileTheStoreIsALittleBehindStampsNothingEarly` is expected to fail. Stamping by the later of the two clocks is left to try.
+**What is left.** A jump of up to 3 s is believed, as is one to the machine's own time. One that is under way when a node starts was [a bug of its own](date-behind-at-start.md).

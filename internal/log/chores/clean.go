@@ -9,6 +9,7 @@ import (
 	"driftlog/internal/format"
 	"driftlog/internal/log/archive"
 	"driftlog/internal/log/fold"
+	"driftlog/internal/store"
 )
 
 // failedPassPause keeps a log from being read again and again, if its base is damaged or it has only aborted events so far.
@@ -125,7 +126,9 @@ func (c *Chores) timeNotes(ctx context.Context, subjects []archive.Subject) erro
 	if err := c.host.Topics.RefreshTopics(ctx); err != nil {
 		return err
 	}
-	if again := c.stamp(); again.After(now) {
+	if again := c.stamp(); c.client.Time().IsZero() || now.Sub(again) > store.MaxDateAge {
+		return nil // a jump of the clock must not keep them for a fortnight either
+	} else if again.After(now) {
 		now = again
 	}
 	return c.host.Commit(ctx, timed(now))
