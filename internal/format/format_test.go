@@ -141,7 +141,8 @@ func FuzzObjects(f *testing.F) {
 			s.decode(e.Object())
 			s.decode(header)
 			SegmentBody(append(e.Object(), sampleBody...), sampleSegment.Lane, sampleSegment.At)
-			sampleStandIn.BatchesIn(append(e.Object(), sampleBody...))
+			aside, _ := OpenAside(append(e.Object(), sampleBody...), sampleStandIn.Segment)
+			aside.BatchesOf(sampleStandIn)
 		}
 	})
 }

@@ -39,13 +39,24 @@ func DecodeStandIn(chunk []byte) (StandIn, error) {
 // Key is the segment's.
 func (s StandIn) Key() string { return SlotKey(s.Segment.Lane, s.Segment.At) }
 
-// BatchesIn finds the run in its segment. Damage to the segment's other runs does not matter.
-func (s StandIn) BatchesIn(object []byte) ([]byte, error) {
-	segment, body, err := openSegment(object, s.Segment.Lane, s.Segment.At)
+// An Aside is a segment that was set aside, with its body not checked yet.
+type Aside struct {
+	runs []Run
+	body []byte
+}
+
+func OpenAside(object []byte, at LaneSlot) (Aside, error) {
+	segment, body, err := openSegment(object, at.Lane, at.At)
 	if err != nil {
-		return nil, err
+		return Aside{}, err
 	}
-	for _, run := range segment.Runs {
+	return Aside{segment.Runs, body}, nil
+}
+
+// BatchesOf finds a stand-in's run. Damage to the segment's other runs does not matter.
+func (a Aside) BatchesOf(s StandIn) ([]byte, error) {
+	body := a.body
+	for _, run := range a.runs {
 		if run.Partition == s.Partition && run.Base == s.Base && run.Base+run.Count == s.End {
 			return run.batchesAt(body)
 		}

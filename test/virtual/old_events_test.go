@@ -14,7 +14,6 @@ import (
 
 	"driftlog/internal/node"
 	"driftlog/internal/store"
-	"driftlog/test/known"
 	"driftlog/test/virtual"
 )
 
@@ -82,7 +81,7 @@ func TestConsumersThatEachRetryOnePartitionStopNoOtherReaderOfOldEvents(t *testi
 		}
 		time.Sleep(3 * time.Second)
 		if readWithin(t, readerOf(c, refunds, 0), 1, 20*time.Second) == 0 {
-			known.Shows(t, "stuck-readers", "another topic's one event was not read in 20 s")
+			t.Errorf("another topic's one event was not read in 20 s")
 		}
 	})
 }
@@ -99,7 +98,7 @@ func TestConsumersThatHaveCaughtUpHoldUpNoOtherReaderOfOldEvents(t *testing.T) {
 		if readWithin(t, readerOf(c, refunds, 0), 1, time.Minute) == 0 {
 			t.Error("another topic's one event was not read in a minute")
 		} else if took := time.Since(began); took > 5*time.Second {
-			known.Shows(t, "caught-up-pins", "another topic's one event took %v", took)
+			t.Errorf("another topic's one event took %v", took)
 		}
 	})
 }
@@ -135,7 +134,7 @@ func TestSegmentsThatWereSetAsideAreReadPromptly(t *testing.T) {
 		if read := readWithin(t, readerOf(c, orders, 0), events, 3*time.Minute); read != events {
 			t.Errorf("%d events of %d were read", read, events)
 		} else if took := time.Since(began); took > 15*time.Second {
-			known.Shows(t, "set-aside-reads", "on a store that is well again, %d events took %v", events, took)
+			t.Errorf("on a store that is well again, %d events took %v", events, took)
 		}
 	})
 }

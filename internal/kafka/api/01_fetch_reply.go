@@ -50,6 +50,11 @@ func (f *fetch) encodeReply(code int16, session *fetchSession, incremental bool)
 	f.call.EndReply(e.Buf, e.splices)
 	f.call.RaiseCharge(f.call.ReplyCost())
 	f.splices = e.splices
+	for i := range f.reads {
+		if sent := f.reads[i].Sent; sent != nil {
+			f.call.AfterReply(sent)
+		}
+	}
 }
 
 // runsOfOneTopic keeps the order, so a topic may come more than once, as it does from Kafka.

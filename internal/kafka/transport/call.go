@@ -36,6 +36,8 @@ type Call struct {
 	// is in pieces instead, some of which are parts of encoded.
 	encoded []byte
 	pieces  [][]byte
+	// afterReply are called once that has been written, or never will be.
+	afterReply []func()
 
 	// Guarded by conn.mu.
 	next     *Call
@@ -141,6 +143,9 @@ func (c *Call) EndReply(encoded []byte, splices []Splice) {
 	c.pieces = append(c.pieces, encoded[from:])
 }
 
+// AfterReply has f called, on a goroutine of its own, once the reply's splices are no longer needed.
+func (c *Call) AfterReply(f func()) { c.afterReply = append(c.afterReply, f) }
+
 // ReplyCost is what the call takes once it holds nothing but its reply.
 func (c *Call) ReplyCost() int {
 	const pieceBytes = 24
@@ -171,6 +176,9 @@ func (c *Call) Answer() {
 
 // free gives back the call and all that it holds.
 func (c *Call) free() {
+	for _, f := range c.afterReply {
+		go f()
+	}
 	c.FreeFrame()
 	c.conn.server.memory.Give(c.charged)
 	c.conn.server.gate.Leave(admission.Pass{Bytes: c.pass.Bytes})

@@ -19,10 +19,10 @@ type block struct {
 func (b *block) loading() bool { return b.batches == nil && b.err == nil }
 
 // costOf is the memory that a chunk takes as a block.
-func costOf(chunk format.Ref) int64 { return chunk.Length + entryBytes }
+func costOf(chunk format.Ref) int64 { return chunk.Bytes + entryBytes }
 
-// blocks is the Reader's memory. A block that a cursor has yet to pass is pinned, and is never
-// evicted to make room: that is what stops replays from thrashing. The rest are kept, while there
+// blocks is the Reader's memory. A block that a cursor has yet to pass is pinned, and is not
+// evicted: that is what stops replays from thrashing. The rest are kept, while there
 // is room, for readers that are a little behind.
 type blocks struct {
 	maxBytes               int64
@@ -39,16 +39,20 @@ func (m *blocks) hasRoom(bytes, withinBytes int64) bool {
 	return pinned == 0 || pinned+bytes <= withinBytes
 }
 
-// add makes a block that is loading, and pins it for the load.
-func (m *blocks) add(chunk format.Ref) *block {
-	for m.usedBytes+costOf(chunk) > m.maxBytes && m.unused.Len() > 0 {
+// take evicts as much as it must.
+func (m *blocks) take(bytes int64) {
+	for m.usedBytes += bytes; m.usedBytes > m.maxBytes && m.unused.Len() > 0; {
 		b := m.unused.Front().Value.(*block)
 		m.pin(b)
 		m.forget(b)
 	}
+}
+
+// add makes a block that is loading, and pins it for the load.
+func (m *blocks) add(chunk format.Ref) *block {
 	b := &block{ref: chunk, pins: 1}
 	m.byPlace[placeOf(chunk)] = b
-	m.usedBytes += costOf(chunk)
+	m.take(costOf(chunk))
 	return b
 }
 

@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"cmp"
 	"container/list"
 	"slices"
 	"sync"
@@ -82,6 +83,15 @@ func (c *piece) of(p format.Partition) []format.Ref {
 	return nil
 }
 
+// below returns those refs, or an error unless they are what the ref that points here says.
+func (c *piece) below(p format.Partition, ref format.Ref) ([]format.Ref, error) {
+	refs := c.of(p)
+	if len(refs) == 0 || refs[0].Level != ref.Level-1 || refs[0].Base != ref.Base || refs[len(refs)-1].End != ref.End {
+		return nil, cmp.Or(c.err, format.InObject(ref.Pack.Key(), format.Damaged("does not hold offsets %d to %d of partition %v", ref.Base, ref.End-1, p)))
+	}
+	return refs, nil
+}
+
 // entryBytes is roughly what it takes to keep track of something in a cache.
 const entryBytes = 256
 
@@ -106,10 +116,10 @@ const IndexCacheBytes = 32 << 20
 // An IndexCache holds the pages and heads that a node used last. It is safe for concurrent use,
 // and what it evicts depends only on the order of the calls.
 type IndexCache struct {
-	mu        sync.Mutex
-	roomBytes int64
-	byPlace   map[place]*list.Element
-	byUse     list.List // of cachedPiece, the least recently used first
+	mu                  sync.Mutex
+	maxBytes, roomBytes int64
+	byPlace             map[place]*list.Element
+	byUse               list.List // of cachedPiece, the least recently used first
 }
 
 type cachedPiece struct {
@@ -118,7 +128,7 @@ type cachedPiece struct {
 }
 
 func NewIndexCache(maxBytes int64) *IndexCache {
-	return &IndexCache{roomBytes: maxBytes, byPlace: map[place]*list.Element{}}
+	return &IndexCache{maxBytes: maxBytes, roomBytes: maxBytes, byPlace: map[place]*list.Element{}}
 }
 
 func (c *IndexCache) get(at place) *piece {

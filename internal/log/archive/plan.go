@@ -65,6 +65,9 @@ type replay struct {
 	heldUpSince time.Time
 	// saving says that it waits until it has room for a whole get.
 	saving bool
+	// sent says that its last reply has been written.
+	sent bool
+	lookahead
 }
 
 // A cursor is a replay's place in one partition.
@@ -82,10 +85,18 @@ type cursor struct {
 	// weight is about how large its sections have lately been.
 	weight int64
 
-	// section is the one at the frontier. Once its pack's head is known, chunks are the rest of it.
+	// offered says that a fetch has found its first block loaded, and givenTo is where the batches of the last fetch ended.
+	offered bool
+	givenTo int64
+
+	// section is the lowest ref that is known to lead to the frontier, unless that has passed it. Once it is opened, chunks are the rest of it.
 	section format.Ref
 	chunks  []format.Ref
-	head    *piece
+	// page is the load that it waits for, if any.
+	page        *pieceLoad
+	lookedAhead bool
+	// sized is a stand-in that there was no room for, with the Bytes of its batches.
+	sized format.Ref
 	// err is why that section cannot be found.
 	err        error
 	failedWith *format.Root
@@ -129,7 +140,8 @@ func (r *Reader) shorten(c *cursor, keep int) {
 		r.letGo(c, b)
 	}
 	c.blocks = slices.Delete(c.blocks, keep, len(c.blocks))
-	c.frontier, c.section, c.chunks, c.head, c.err = c.offset, format.Ref{}, nil, nil, nil
+	c.frontier, c.section, c.chunks, c.err = c.offset, format.Ref{}, nil, nil
+	c.offered = c.offered && keep > 0
 	if keep > 0 {
 		c.frontier = c.blocks[keep-1].ref.End
 	}
@@ -176,6 +188,9 @@ func (r *Reader) patience() time.Duration { return min(fellowWait.At(r.getTime),
 
 // plan reads ahead until a replay has its share, or has to wait.
 func (r *Reader) plan(p *replay, now time.Time) {
+	if len(p.order) == 0 {
+		return // it may have lapsed
+	}
 	if r.feedLive(p, now); slices.Contains(r.starved, p) {
 		return
 	}
@@ -194,83 +209,50 @@ func (r *Reader) feedStarved(now time.Time) {
 		if c := r.neediest(p, now); c != nil && !r.feed(c, true, now) && !p.heldUp && !p.saving {
 			return
 		}
-		r.starved = r.starved[1:]
+		r.starved, r.firstSince = r.starved[1:], now
 		r.plan(p, now)
 	}
 }
 
 // neediest returns the cursor to read ahead for next. It returns nil while that one waits for its
 // pack's head: others that went first would leave their neighbours behind.
-func (r *Reader) neediest(p *replay, now time.Time) (best *cursor) {
-	bearable := max(maxUnfed, min(fellowWait.At(r.queueTime), store.Patience)) // or all would go out of turn, and drift apart
+func (r *Reader) neediest(p *replay, now time.Time) *cursor {
 	unfedSince := func(c *cursor) time.Time {
-		if len(c.blocks) == 0 && now.Sub(c.fedAt) > bearable {
+		if r.isUnfed(c, now) {
 			return c.fedAt
 		}
 		return now
 	}
-	for _, c := range p.order {
-		if c.heldBytes > maxAheadBytes-maxGetBytes || !r.locate(c) {
-			continue
+	for p.arrivals = 0; len(p.order) > 0; {
+		r.locateAll(p, now)
+		var best *cursor
+		for _, c := range p.order {
+			if c.wantsMore() && c.located() && (best == nil || cmp.Or(
+				unfedSince(c).Compare(unfedSince(best)),
+				cmp.Compare(c.section.Stamp, best.section.Stamp),
+				c.section.Pack.Compare(best.section.Pack),
+				c.partition.Compare(best.partition),
+			) < 0) {
+				best = c
+			}
 		}
-		if best == nil || cmp.Or(
-			unfedSince(c).Compare(unfedSince(best)),
-			cmp.Compare(c.section.Stamp, best.section.Stamp),
-			c.section.Pack.Compare(best.section.Pack),
-			c.partition.Compare(best.partition),
-		) < 0 {
-			best = c
+		if best == nil || r.open(best) {
+			return best
+		} else if best.err == nil {
+			break
+		}
+		for _, c := range p.order { // at once, and not each after a look at all
+			if load := r.pieces[placeOf(c.section)]; c.located() && load != nil {
+				r.fail(c, load.err)
+			}
 		}
 	}
-	if best == nil || len(best.chunks) == 0 {
-		return nil
-	}
-	return best
+	return nil
 }
 
-// locate reports whether the section at a cursor's frontier is known. It finds that section's
-// chunks too, or starts to load what either takes, and the heads of the next sections.
-func (r *Reader) locate(c *cursor) bool {
-	if len(c.chunks) > 0 || c.err != nil || c.frontier >= c.root.End() {
-		return len(c.chunks) > 0
-	}
-	w := walk{cache: r.index.Cache}
-	sections, _ := w.sections(c.root, c.frontier, headsAhead)
-	if len(sections) == 0 {
-		if len(w.missing) > 0 {
-			r.fail(c, r.loadPiece(c.replay, w.missing[0]))
-		} else {
-			r.fail(c, cmp.Or(w.err, format.Damaged("partition %v has no pack for offset %d", c.partition, c.frontier)))
-		}
-		return false
-	}
-	c.section, w.err = sections[0], nil // trouble further on is reported when the cursor gets there
-	if c.weight == 0 {
-		r.weigh(c, c.section.Bytes)
-	} else {
-		r.weigh(c, (c.section.Bytes-c.weight)/weighedSections)
-	}
-	for _, section := range sections[1:] {
-		w.open(section)
-	}
-	for _, ref := range w.missing {
-		_ = r.loadPiece(c.replay, ref)
-	}
-	if c.head = w.open(c.section); c.head == nil {
-		r.fail(c, r.loadPiece(c.replay, c.section))
-	} else {
-		chunks, _ := w.children(c.partition, c.section)
-		c.chunks = after(chunks, c.frontier)
-		r.fail(c, w.err)
-	}
-	return c.err == nil
-}
-
-// fail does nothing without an error.
-func (r *Reader) fail(c *cursor, err error) {
-	if c.err = err; err != nil && len(c.blocks) == 0 {
-		r.wake(c.replay)
-	}
+// isUnfed allows for gets that queue, or all cursors would go out of turn, and drift apart.
+func (r *Reader) isUnfed(c *cursor, now time.Time) bool {
+	return len(c.blocks) == 0 && now.Sub(c.fedAt) > max(maxUnfed, min(fellowWait.At(r.queueTime), store.Patience))
 }
 
 // feed moves a cursor's frontier on, with a get unless its next chunk is in memory already.
@@ -294,6 +276,9 @@ func (r *Reader) feed(c *cursor, itsTurn bool, now time.Time) bool {
 		return false
 	}
 	if !itsTurn || !r.makeRoom(get.bytes, r.oldBytes(), p, now) {
+		if len(r.starved) == 0 {
+			r.firstSince = now
+		}
 		if !slices.Contains(r.starved, p) {
 			r.starved = append(r.starved, p)
 		}
@@ -334,7 +319,7 @@ type plannedGet struct {
 
 // coalesce extends a get from a cursor's next chunk through its neighbours' sections.
 func (r *Reader) coalesce(first *cursor, limit int64, now time.Time) (get plannedGet) {
-	var wasted int64
+	var wasted, unread int64
 	sections, start := r.reachBack(first, limit/2)
 	for _, section := range sections {
 		var takers []*cursor
@@ -342,10 +327,15 @@ func (r *Reader) coalesce(first *cursor, limit int64, now time.Time) (get planne
 			if chunk.At < start {
 				continue
 			}
-			if len(get.chunks) > 0 && chunk.At+chunk.Length-start > limit {
+			takers = append(slices.Clip(takers), r.arrivedAt(section.Partition, chunk, first)...)
+			for _, c := range takers {
+				if placeOf(c.sized) == placeOf(chunk) {
+					chunk.Bytes = max(chunk.Bytes, c.sized.Bytes)
+				}
+			}
+			if unread += chunk.Bytes - chunk.Length; len(get.chunks) > 0 && chunk.At+chunk.Length-start+unread > limit {
 				return get
 			}
-			takers = append(slices.Clip(takers), r.arrivedAt(section.Partition, chunk, first)...)
 			if r.blocks.has(chunk) {
 				takers = nil
 			}
@@ -364,8 +354,8 @@ func (r *Reader) coalesce(first *cursor, limit int64, now time.Time) (get planne
 // reachBack returns where a get is to start, and the sections from there on. It takes in the
 // neighbours just before a cursor: if they are another replay's, they would be left a get each.
 func (r *Reader) reachBack(c *cursor, maxBytes int64) (sections []format.Section, start int64) {
-	all := c.head.sections
-	first, start := len(all)-len(c.head.from(c.partition)), c.chunks[0].At
+	all := c.replay.head.sections
+	first, start := len(all)-len(c.replay.head.from(c.partition)), c.chunks[0].At
 	for ; first > 0 && start == all[first].Refs[0].At; first-- {
 		chunks := all[first-1].Refs
 		i := slices.IndexFunc(chunks, func(chunk format.Ref) bool {
@@ -413,51 +403,4 @@ func (r *Reader) expectsFellow(section format.Section, waiting *cursor, now time
 	return slices.ContainsFunc(r.cursors[section.Partition], func(c *cursor) bool {
 		return c.replay.cursors[waiting.partition] == nil && c.frontier < end && base-c.frontier <= maxLagPacks*(end-base)
 	})
-}
-
-// makeRoom takes memory back from replays that got more than their share before others came.
-func (r *Reader) makeRoom(bytes, withinBytes int64, asking *replay, now time.Time) bool {
-	for _, p := range r.inOrder() {
-		allowed := r.shareBytes(p) + r.getBytes(p)
-		for p != asking && p.heldBytes > allowed && !r.blocks.hasRoom(bytes, withinBytes) {
-			if !r.dropNewestPack(p) && !r.dropLongestHeld(p, now) {
-				break
-			}
-		}
-	}
-	return r.blocks.hasRoom(bytes, withinBytes)
-}
-
-// dropNewestPack gives up what a replay would have read last, for all its cursors alike so that
-// they stay together. It spares each cursor's first block, so that the replay still advances.
-func (r *Reader) dropNewestPack(p *replay) (dropped bool) {
-	var newest format.PackID
-	for _, c := range p.order {
-		if n := len(c.blocks); n > 1 && c.blocks[n-1].ref.Pack.Compare(newest) > 0 {
-			newest = c.blocks[n-1].ref.Pack
-		}
-	}
-	for _, c := range p.order {
-		if n := len(c.blocks); n > 1 && c.blocks[n-1].ref.Pack == newest {
-			r.shorten(c, n-1)
-			dropped = true
-		}
-	}
-	return dropped
-}
-
-// dropLongestHeld is for a replay whose first blocks alone are more than its share, since its consumer may never pass them.
-// It spares those that the consumer has had no time to take, and one cursor's in any case.
-func (r *Reader) dropLongestHeld(p *replay, now time.Time) (dropped bool) {
-	var oldest *cursor
-	for _, c := range p.order {
-		if len(c.blocks) > 0 && !c.blocks[0].loading() && c.heldBytes < p.heldBytes && now.Sub(c.fedAt) > maxUnfed &&
-			(oldest == nil || c.fedAt.Before(oldest.fedAt)) {
-			oldest = c
-		}
-	}
-	if oldest != nil {
-		r.rewind(oldest)
-	}
-	return oldest != nil
 }

@@ -43,6 +43,8 @@ type Read struct {
 	// Aborts is appended to as well.
 	Aborts []format.Abort
 	Err    error
+	// Sent is set in the first read of a fetch that has batches. It is to be called once the reply no longer needs any of the fetch's.
+	Sent func()
 }
 
 // A Fetch is all that one consumer wants from one lane's packs for now.
@@ -57,33 +59,28 @@ type Fetch struct {
 }
 
 // A Reader serves a node's reads of packs, within a memory budget of its own. It never blocks
-// its caller. plan.go decides what to load, and recent.go what may not wait.
+// its caller. plan.go decides what to load, locate.go finds it, room.go makes room for it, and recent.go says what may not wait.
 type Reader struct {
 	ctx   context.Context
 	index Index
 
-	mu        sync.Mutex
-	blocks    blocks
-	replays   map[ReplayID]*replay
-	lapsed    map[ReplayID]time.Time // when each of those that were dropped last read
-	cursors   map[format.Partition][]*cursor
-	weight    int64     // of all replays
-	starved   []*replay // those that wait for memory, in the order in which they get it
-	pieces    map[place]*pieceLoad
-	getTime   time.Duration // that chunks have lately taken to come, queueing included
-	queueTime time.Duration // the same, less the longest that their bytes should take
-	ticking   bool
-	wakes     []func() // to call once the lock is released
-	counters  ReaderStats
+	mu         sync.Mutex
+	blocks     blocks
+	replays    map[ReplayID]*replay
+	lapsed     map[ReplayID]time.Time // when each of those that were dropped last read
+	cursors    map[format.Partition][]*cursor
+	weight     int64     // of all replays
+	starved    []*replay // those that wait for memory, in the order in which they get it
+	firstSince time.Time // when the first of them became that
+	pieces     map[place]*pieceLoad
+	asides     asides
+	getTime    time.Duration // that chunks have lately taken to come, queueing included
+	queueTime  time.Duration // the same, less the longest that their bytes should take
+	ticking    bool
+	wakes      []func() // to call once the lock is released
+	counters   ReaderStats
 	// livePaidUpTo is when the live gets so far would have been sent, at one every liveInterval.
 	livePaidUpTo time.Time
-}
-
-// A pieceLoad is a page or a head that is on its way, or has just come or failed.
-type pieceLoad struct {
-	waiting []*replay
-	piece   *piece
-	err     error
 }
 
 // ReaderStats are a Reader's metrics.
@@ -103,6 +100,7 @@ func NewReader(ctx context.Context, index Index, memoryBytes int64) *Reader {
 		lapsed:  map[ReplayID]time.Time{},
 		cursors: map[format.Partition][]*cursor{},
 		pieces:  map[place]*pieceLoad{},
+		asides:  asides{waiting: map[format.LaneSlot][]aside{}},
 	}
 }
 
@@ -123,19 +121,20 @@ func (r *Reader) Read(f Fetch) {
 	defer r.unlock()
 	now := time.Now()
 	p := r.replay(f.Replay, now)
-	p.lastRead, p.wake, p.lacksAborts = now, nil, false
+	p.lastRead, p.wake, p.lacksAborts, p.sent = now, nil, false, false
 	r.follow(p, f.Reads, now)
 	r.plan(p, now)
 	r.feedStarved(now)
 	p.wake = f.Wake
+	given, fetch := false, p.fetches
 	for i := range f.Reads {
 		read := &f.Reads[i]
 		r.serve(p.cursors[read.Root.Partition], read, min(read.MaxBytes, f.MaxBytes), f.AtLeastOne)
 		f.MaxBytes -= read.Bytes
 		f.AtLeastOne = f.AtLeastOne && read.Bytes == 0
 		r.counters.DeliveredBytes += int64(read.Bytes)
-		if read.Bytes > 0 {
-			p.wake = nil
+		if read.Bytes > 0 && !given {
+			p.wake, read.Sent, given = nil, func() { r.noteSent(p, fetch) }, true
 		}
 	}
 }
@@ -158,6 +157,7 @@ func (r *Reader) wake(p *replay) {
 func (r *Reader) replay(id ReplayID, now time.Time) *replay {
 	if r.replays[id] == nil {
 		p := &replay{id: id, cursors: map[format.Partition]*cursor{}, began: now, maxIdle: maxIdle}
+		p.guide = map[place]*piece{}
 		if lastRead, slow := r.lapsed[id]; slow {
 			p.maxIdle = min(2*now.Sub(lastRead), maxSlowIdle)
 		}
@@ -188,7 +188,10 @@ func (r *Reader) tick() {
 			delete(r.replays, p.id)
 			r.lapsed[p.id] = p.lastRead
 			r.wake(p)
-		} else if p.heldUp || p.saving {
+			continue
+		}
+		p.forgetEarly(func(h earlyHead) bool { return now.Sub(h.askedAt) > maxIdle })
+		if p.heldUp || p.saving || p.arrivals > 0 {
 			r.plan(p, now)
 		}
 	}
@@ -219,13 +222,7 @@ func (r *Reader) follow(p *replay, reads []Read, now time.Time) {
 			}
 			c.root, c.err = read.Root, nil
 		}
-		for len(c.blocks) > 0 && c.blocks[0].ref.End <= c.offset {
-			r.letGo(c, c.blocks[0])
-			c.blocks[0], c.blocks = nil, c.blocks[1:]
-		}
-		if len(c.blocks) == 0 && c.frontier != c.offset || len(c.blocks) > 0 && c.offset < c.blocks[0].ref.Base {
-			r.rewind(c)
-		}
+		r.moveTo(c, read.Offset)
 	}
 	p.order = slices.DeleteFunc(p.order, func(c *cursor) bool {
 		if c.named != p.fetches {
@@ -233,6 +230,18 @@ func (r *Reader) follow(p *replay, reads []Read, now time.Time) {
 		}
 		return c.named != p.fetches
 	})
+}
+
+// moveTo lets go of the blocks before an offset, or of all if they do not go on from there.
+func (r *Reader) moveTo(c *cursor, offset int64) {
+	c.offset, c.givenTo = offset, offset
+	for len(c.blocks) > 0 && c.blocks[0].ref.End <= c.offset {
+		r.letGo(c, c.blocks[0])
+		c.blocks[0], c.blocks, c.offered = nil, c.blocks[1:], false
+	}
+	if len(c.blocks) == 0 && c.frontier != c.offset || len(c.blocks) > 0 && c.offset < c.blocks[0].ref.Base {
+		r.rewind(c)
+	}
 }
 
 func (r *Reader) drop(c *cursor) {
@@ -260,6 +269,8 @@ func (r *Reader) serve(c *cursor, read *Read, maxBytes int, atLeastOne bool) {
 	c.give(read, maxBytes, atLeastOne)
 	if read.Bytes > 0 && read.Offset >= read.Root.CleanTo() && read.Offset < read.AbortsBefore && !r.findAborts(c, read, batch.Next(read.Batches, 0)) {
 		read.Batches, read.Bytes = slices.Delete(read.Batches, had, len(read.Batches)), 0
+	} else if c.offered = len(c.blocks) > 0 && !c.blocks[0].loading(); read.Bytes > 0 {
+		c.givenTo = batch.Next(read.Batches, 0)
 	}
 }
 
@@ -312,50 +323,87 @@ func (read *Read) take(batches []byte, maxBytes int, atLeastOne bool) bool {
 	return len(some) == len(batches)
 }
 
-// loadPiece gets a page or a head, once for all who want it, and returns its failure if it has one.
-func (r *Reader) loadPiece(p *replay, ref format.Ref) error {
-	at := placeOf(ref)
-	load := r.pieces[at]
-	if load == nil {
-		load = &pieceLoad{}
-		r.pieces[at] = load
-		get := r.get(ref, r.classFor(ref, time.Now()))
-		go func() {
-			piece, err := openPiece(ref, get.Wait())
-			r.pieceLoaded(at, piece, err)
-		}()
-	}
-	if load.err == nil && !slices.Contains(load.waiting, p) {
-		load.waiting = append(load.waiting, p)
-	}
-	return load.err
-}
-
-func (r *Reader) pieceLoaded(at place, piece *piece, err error) {
+// noteSent says that the reply to one of a replay's fetches holds no blocks any more.
+func (r *Reader) noteSent(p *replay, fetch int) {
 	r.mu.Lock()
 	defer r.unlock()
-	load := r.pieces[at]
-	if load.piece, load.err = piece, err; err == nil {
-		r.index.Cache.add(at, piece)
-		delete(r.pieces, at)
-	} else {
+	p.sent = p.sent || p.fetches == fetch
+	r.feedStarved(time.Now())
+}
+
+// loadPieces leaves out those that are on their way already.
+func (r *Reader) loadPieces(refs []format.Ref) {
+	refs = slices.DeleteFunc(refs, func(ref format.Ref) bool { return r.pieces[placeOf(ref)] != nil })
+	for _, refs := range spansOf(refs) {
+		span := spanOf(refs)
+		for _, ref := range refs {
+			r.pieces[placeOf(ref)] = &pieceLoad{}
+		}
+		get := r.get(span, r.classFor(span, time.Now()))
+		go func() {
+			got, loaded := get.Wait(), make([]pieceLoad, len(refs))
+			for i, ref := range refs {
+				loaded[i].piece, loaded[i].err = openPiece(ref, got.Cut(ref.At-span.At, ref.Length))
+			}
+			r.piecesLoaded(refs, loaded)
+		}()
+	}
+}
+
+func (r *Reader) piecesLoaded(refs []format.Ref, loaded []pieceLoad) {
+	r.mu.Lock()
+	defer r.unlock()
+	var waiting []*replay
+	for i, ref := range refs {
+		load := r.pieces[placeOf(ref)]
+		load.piece, load.err = loaded[i].piece, loaded[i].err
+		r.deliver(ref, load)
+		for _, p := range load.waiting {
+			if !slices.Contains(waiting, p) {
+				waiting = append(waiting, p)
+			}
+		}
+	}
+	for _, p := range waiting {
+		// A plan looks at every cursor, so a wide replay makes one only for several pages.
+		if p.arrivals++; refs[0].Level == format.SectionLevel || p.pageBytes == 0 || p.arrivals*few >= len(p.order) {
+			r.plan(p, time.Now())
+		}
+		if p.lacksAborts {
+			r.wake(p)
+		}
+	}
+}
+
+// deliver gives a piece to all who have waited for it. A failure is remembered for a moment.
+func (r *Reader) deliver(ref format.Ref, load *pieceLoad) {
+	at := placeOf(ref)
+	for _, c := range load.cursors {
+		c.page, c.replay.pageBytes = nil, c.replay.pageBytes-decodedBytes(ref.Length)
+		if c.section == ref {
+			r.enter(c, cmp.Or(load.piece, &piece{err: load.err}))
+		}
+	}
+	if load.err != nil {
 		time.AfterFunc(store.RetrySoon, func() {
 			r.mu.Lock()
 			defer r.unlock()
 			delete(r.pieces, at)
 		})
+		return
 	}
+	r.index.Cache.add(at, load.piece)
+	delete(r.pieces, at)
 	for _, p := range load.waiting {
-		if r.plan(p, time.Now()); p.lacksAborts {
-			r.wake(p)
+		if p.wanted == at {
+			p.turnTo(at, load.piece)
 		}
 	}
 }
 
 // loadChunks gets chunks of one pack, in order, with one request.
 func (r *Reader) loadChunks(chunks []format.Ref, class store.Class) {
-	span, last := chunks[0], chunks[len(chunks)-1]
-	span.Length = last.At + last.Length - span.At
+	span := spanOf(chunks)
 	loading := make([]*block, len(chunks))
 	for i, chunk := range chunks {
 		loading[i] = r.blocks.add(chunk)
@@ -363,9 +411,8 @@ func (r *Reader) loadChunks(chunks []format.Ref, class store.Class) {
 	get, began := r.get(span, class), time.Now()
 	go func() {
 		got, loaded := get.Wait(), make([]block, len(chunks))
-		resolver := NewResolver(store.Impatient(r.index.Client), class)
 		for i, chunk := range chunks {
-			batches, err := resolver.open(r.ctx, chunk, got.Cut(chunk.At-span.At, chunk.Length))
+			batches, err := checked(chunk, got.Cut(chunk.At-span.At, chunk.Length))
 			// A copy, or the slowest partition's block would keep the whole span alive.
 			loaded[i].batches, loaded[i].err = bytes.Clone(batches), err
 		}
@@ -380,15 +427,73 @@ func (r *Reader) chunksLoaded(loading []*block, loaded []block, bytes int64, too
 	r.getTime += (took - r.getTime) / getsAveraged
 	r.queueTime += (max(0, took-time.Duration(bytes)*time.Second/slowBytesPerSecond) - r.queueTime) / getsAveraged
 	for i, b := range loading {
-		if b.batches, b.err = loaded[i].batches, loaded[i].err; b.err != nil {
-			r.blocks.forget(b)
+		if loaded[i].err != nil || !format.IsStandIn(loaded[i].batches) {
+			r.finish(b, loaded[i].batches, loaded[i].err)
+		} else if standIn, err := format.DecodeStandIn(loaded[i].batches); err != nil {
+			r.finish(b, nil, format.InObject(b.ref.Pack.Key(), err))
+		} else {
+			r.asides.add(standIn, b)
 		}
-		r.blocks.unpin(b)
-		for _, p := range b.waiting {
-			r.wake(p)
-		}
-		b.waiting = nil
 	}
+	r.loadSegments()
+}
+
+func (r *Reader) loadSegments() {
+	for a := &r.asides; len(a.queue) > 0 && len(a.waiting)-len(a.queue) < maxSegmentsLoading; {
+		segment, length := a.queue[0], max(a.guessBytes, leastSegmentGuess)
+		if a.loadingBytes > 0 && a.loadingBytes+length > r.blocks.maxBytes/asideDivisor {
+			return
+		}
+		if a.queue = a.queue[1:]; !slices.ContainsFunc(a.waiting[segment], func(w aside) bool { return w.block.pins > 1 }) {
+			for _, w := range a.waiting[segment] {
+				r.finish(w.block, nil, errNoRoom)
+			}
+			delete(a.waiting, segment)
+			continue
+		}
+		a.loadingBytes += length
+		r.counters.Gets++
+		request := store.Request{Op: store.Get, Class: store.CatchUp, Key: format.SlotKey(segment.Lane, segment.At), Range: store.Range{Length: length}}
+		get := store.Impatient(r.index.Client).Start(r.ctx, request)
+		go func() { r.segmentLoaded(segment, length, get.Wait()) }()
+	}
+}
+
+func (r *Reader) segmentLoaded(segment format.LaneSlot, asked int64, got store.Result) {
+	data, _ := got.Bytes()
+	find := batchesIn(segment, got)
+	r.mu.Lock()
+	defer r.unlock()
+	a, length := &r.asides, int64(len(data))
+	r.counters.ReadBytes += length
+	a.loadingBytes, a.guessBytes = a.loadingBytes-asked, max(2*length, a.guessBytes-a.guessBytes/maxSegmentsLoading)
+	if length == asked { // there may be more
+		a.queue = slices.Insert(a.queue, 0, segment)
+	} else {
+		for _, w := range a.waiting[segment] {
+			batches, err := find(w.StandIn)
+			if err == nil && !r.resize(w, int64(len(batches)), time.Now()) {
+				batches, err = nil, errNoRoom
+			}
+			r.finish(w.block, bytes.Clone(batches), err)
+		}
+		delete(a.waiting, segment)
+	}
+	r.loadSegments()
+}
+
+// finish ends the loading of a block.
+func (r *Reader) finish(b *block, batches []byte, err error) {
+	if b.err = err; err != nil {
+		r.blocks.forget(b)
+	} else {
+		b.batches = batches
+	}
+	r.blocks.unpin(b)
+	for _, p := range b.waiting {
+		r.wake(p)
+	}
+	b.waiting = nil
 }
 
 // get is impatient, or a pack that is never served would keep memory and requests from other readers for good.

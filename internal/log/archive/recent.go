@@ -39,13 +39,17 @@ func (r *Reader) classFor(ref format.Ref, now time.Time) store.Class {
 // It allows for a replay whose share is taken by its other partitions.
 func (r *Reader) feedLive(p *replay, now time.Time) {
 	for _, c := range p.order {
-		if len(c.blocks) > 0 || p.heldBytes > 2*r.shareBytes(p) {
+		if len(c.blocks) > 0 || c.err != nil || p.heldBytes > 2*r.shareBytes(p) {
 			continue
 		}
 		if refs := after(c.root.Refs, c.frontier); len(refs) == 0 || !r.live(refs[0], now) {
 			continue
 		}
-		if r.locate(c); len(c.chunks) == 0 || !r.live(c.section, now) || r.holdKnown(c, now) {
+		if !r.locate(c) && c.err == nil && c.page == nil {
+			p.pageBytes += decodedBytes(c.section.Length)
+			r.loadPages([]*cursor{c})
+		}
+		if !c.located() || !r.live(c.section, now) || !r.open(c) || r.holdKnown(c, now) {
 			continue
 		}
 		if get := r.coalesce(c, r.getBytes(p), now); r.makeRoom(get.bytes, r.blocks.maxBytes, p, now) {

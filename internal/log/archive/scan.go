@@ -161,13 +161,13 @@ func (w *walk) chunks(root *format.Root, from, to, maxBytes int64) (chunks []dat
 
 func (s *scan) showNext(ctx context.Context, show func(shown) (bool, error)) (more bool, err error) {
 	get := s.gets[0]
-	got, resolver := get.pending.Wait(), NewResolver(s.Index.Client, store.CatchUp)
+	got := get.pending.Wait()
 	s.gets[0], s.gets = chunksGet{}, s.gets[1:]
 	s.heldBytes, s.aheadBytes = s.heldBytes-get.span.Length, min(s.Room.ReadBytes, s.aheadBytes*aheadGrowth)
 	s.Work.ReadBytes += get.span.Length
 	for _, chunk := range get.chunks {
 		s.GiveWay()
-		data, err := resolver.open(ctx, chunk.Ref, got.Cut(chunk.At-get.span.At, chunk.Length))
+		data, err := NewResolver(s.Index.Client, store.CatchUp).open(ctx, chunk.Ref, got.Cut(chunk.At-get.span.At, chunk.Length))
 		if err != nil {
 			return false, err
 		}

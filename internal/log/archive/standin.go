@@ -43,14 +43,27 @@ func (r *Resolver) Follow(ctx context.Context, standIn format.StandIn) ([]byte, 
 		got = store.Do(ctx, r.client, store.Request{Op: store.Get, Class: r.class, Key: key})
 		r.segments[key] = got
 	}
+	return batchesIn(standIn.Segment, got)(standIn)
+}
+
+// batchesIn returns what finds stand-ins' batches in the answer to a get of their segment.
+func batchesIn(segment format.LaneSlot, got store.Result) func(format.StandIn) ([]byte, error) {
+	key := format.SlotKey(segment.Lane, segment.At)
+	var aside format.Aside
 	data, err := got.Bytes()
 	if got.Absent() {
-		return nil, format.InObject(key, ErrMissing)
-	} else if err != nil {
-		return nil, err
+		err = format.InObject(key, ErrMissing)
+	} else if err == nil {
+		aside, err = format.OpenAside(data, segment)
+		err = format.InObject(key, err)
 	}
-	batches, err := standIn.BatchesIn(data)
-	return batches, format.InObject(key, err)
+	return func(s format.StandIn) ([]byte, error) {
+		if err != nil {
+			return nil, err
+		}
+		batches, err := aside.BatchesOf(s)
+		return batches, format.InObject(key, err)
+	}
 }
 
 // standInChunk describes the chunk that a stand-in has to itself.

@@ -73,12 +73,9 @@ func (w *walk) children(p format.Partition, ref format.Ref) (refs []format.Ref, 
 		}
 		return nil, false
 	}
-	refs = piece.of(p)
-	if len(refs) == 0 || refs[0].Level != ref.Level-1 || refs[0].Base != ref.Base || refs[len(refs)-1].End != ref.End {
-		w.err = format.InObject(ref.Pack.Key(), format.Damaged("does not hold offsets %d to %d of partition %v", ref.Base, ref.End-1, p))
-		return nil, false
-	}
-	return refs, true
+	refs, err := piece.below(p, ref)
+	w.err = cmp.Or(err, w.err)
+	return refs, err == nil
 }
 
 // unreadable reports whether the walk has tried to load what ref points at, and failed.
@@ -199,9 +196,7 @@ func (x Index) load(ctx context.Context, class store.Class, resolver *Resolver, 
 	spans := spansOf(wanted)
 	gets := make([]store.Pending, len(spans))
 	for i, refs := range spans {
-		whole, last := refs[0], refs[len(refs)-1]
-		whole.Length = last.At + last.Length - whole.At
-		gets[i] = x.Client.Start(ctx, getRequest(whole, class))
+		gets[i] = x.Client.Start(ctx, getRequest(spanOf(refs), class))
 	}
 	for i, refs := range spans {
 		got := gets[i].Wait()
@@ -213,6 +208,13 @@ func (x Index) load(ctx context.Context, class store.Class, resolver *Resolver, 
 			w.loaded[placeOf(ref)] = x.open(ctx, resolver, ref, own)
 		}
 	}
+}
+
+// spanOf is the first of some refs into one pack, with the length of them all.
+func spanOf(refs []format.Ref) format.Ref {
+	span, last := refs[0], refs[len(refs)-1]
+	span.Length = last.At + last.Length - span.At
+	return span
 }
 
 // spansOf has the refs for each get. Partitions that are written together have their pages side by side, so many pages take few gets.

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"driftlog/internal/format"
-	"driftlog/test/known"
 )
 
 // The history is long enough for each partition's index to have a page, and the pages and heads that it needs do not fit the cache together.
@@ -41,7 +40,7 @@ func TestAConsumerReplaysATopicOfManyPartitions(t *testing.T) {
 			}
 		}
 		if read < partitions*packs {
-			known.Shows(t, "wide-replay", "%d events of %d were read in 15 s", read, partitions*packs)
+			t.Errorf("%d events of %d were read in 15 s", read, partitions*packs)
 		}
 		time.Sleep(2 * maxSlowIdle)
 	})

@@ -96,7 +96,7 @@ func (r *Read) WentBy(p *fold.Sighting) bool { return r.root == p.Root }
 // TakeCold takes the answer to that.
 func (r *Read) TakeCold(cold *archive.Read) {
 	r.Batches, r.Bytes, r.Aborts, r.Err, r.Loading = cold.Batches, cold.Bytes, cold.Aborts, cold.Err, cold.Bytes == 0 && cold.Err == nil
-	if r.parts != nil && r.Bytes > 0 {
+	if r.Sent = cold.Sent; r.parts != nil && r.Bytes > 0 {
 		r.Aborts = format.AppendAborts(r.Aborts, r.parts.Aborts, r.Offset, batch.Next(r.Batches, 0))
 	}
 }

@@ -179,6 +179,8 @@ type Read struct {
 	// Undecided is for a read that is Loading with an End of -1. Its replica is sound, and only the owner's undecided puts may have more.
 	Undecided bool
 	Err       error
+	// Sent is as in [archive.Read].
+	Sent func()
 
 	// root is set by [Log.Read] if the data at Offset is only in a pack.
 	root *format.Root
