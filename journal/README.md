@@ -70,6 +70,7 @@ One file for each decision: the problem, the options with their figures, what fa
 | [one-replica](one-replica.md) | Copies and mirrors became one log a lane, which the feed or else the store advances. Fetch and ListOffsets both come from it. |
 | [relays](relays.md) | Replaced by copies. It still has what each client does with a preferred replica. |
 | [packs-and-index](packs-and-index.md) | Segments become packs, and index pages ride inside them, so the index costs no objects. |
+| [ages](ages.md) | A pack's head keeps its events' ages, late packs are dated by their segments, and only a doubted stamp is ever lowered. |
 | [compaction](compaction.md) | A compacted partition has a base before its log. A pass replaces it one pack at a time, oldest first, and it always ends with a record. |
 | [hot-partitions](hot-partitions.md) | A stock consumer that is behind gets up to 8 MiB of a partition in a fetch, though it asks for one. |
 | [cold-reads](cold-reads.md) | Replays go pack by pack, and neighbouring partitions share a get. |

@@ -231,3 +231,8 @@ T transactions, H a hang, S security, M memory, P a promise of time, and C a tes
 | [old-sarama-idempotent](old-sarama-idempotent.md) | Idempotent Sarama 1.38 fails events when it retries |
 | [kafkajs-no-coordinator](kafkajs-no-coordinator.md) | KafkaJS stops if it cannot ask for its coordinator |
 | [librdkafka-own-epoch](librdkafka-own-epoch.md) | librdkafka can still deadlock with a leader epoch of its own |
+| [future-stamp](future-stamp.md) | A pack that was stamped in the future stopped retention and compaction |
+| [date-behind-at-start](date-behind-at-start.md) | A node that started while the store's clock was a little behind stamped packs early |
+| [cleaning-large-events](cleaning-large-events.md) | Cleaning large events took a node past its memory |
+| [leads-in-retention](leads-in-retention.md) | Endless passes, a dropped error, a refused DeleteRecords, a proxy's `Age`, and oversized batches |
+| [survivor-outgrows](survivor-outgrows.md) | A survivor that was compressed very hard outgrows its batch (open) |
