@@ -3,12 +3,14 @@ package auth
 import (
 	"bytes"
 	"crypto/tls"
+	"crypto/x509"
 	"io"
 	"net"
 	"os"
 	"path/filepath"
 	"slices"
 	"testing"
+	"time"
 
 	"driftlog/internal/auth/localca"
 )
@@ -64,6 +66,33 @@ func TestATLSSessionIsResumedOnlyWhileItsClientsCAIsTrusted(t *testing.T) {
 		if name, _ := visit(); name != "" {
 			t.Errorf("%s: %s got in once its CA was no longer trusted", tls.VersionName(version), name)
 		}
+	}
+}
+
+func TestASessionEndsWhenItsCAIsRemovedOrAnyOfItsChainExpires(t *testing.T) {
+	ca, _ := localca.New(t.TempDir())
+	otherCA, _ := localca.New(t.TempDir())
+	user, _ := ca.Issue("user")
+	certificates, err := LoadCertificates(CertificateFiles{user.File, user.File, ca.File})
+	if err != nil {
+		t.Fatal(err)
+	}
+	config := certificates.current.Load()
+	chains, err := config.Certificates[0].Leaf.Verify(x509.VerifyOptions{Roots: config.ClientCAs})
+	if err != nil {
+		t.Fatal(err)
+	}
+	guard, now := NewGuard(Config{Policy: func() *Policy { return EmptyPolicy }, Trusts: certificates.Trusts}), time.Now()
+	direct := guard.ByCertificate(&tls.ConnectionState{VerifiedChains: chains}, host)
+	chains[0] = slices.Insert(chains[0], 1, &x509.Certificate{NotAfter: now.Add(time.Second)})
+	indirect := guard.ByCertificate(&tls.ConnectionState{VerifiedChains: chains}, host)
+	if later := now.Add(time.Minute); indirect.Ended(now) || direct.Ended(later) || !indirect.Ended(later) {
+		t.Error("a session does not last just as long as its intermediate")
+	}
+
+	distrusting, _ := CertificateFiles{user.File, user.File, otherCA.File}.load()
+	if certificates.current.Store(distrusting); !direct.Ended(now) {
+		t.Error("a session outlives its CA")
 	}
 }
 

@@ -39,6 +39,8 @@ type Config struct {
 	SuperUsers []string
 	// Secret is the same on every node, so that all of them make up the same salt for an unknown user.
 	Secret func() []byte
+	// Trusts reports whether a client CA is still in the node's file. It is needed only for sessions by certificate.
+	Trusts func(CAKey) bool
 	// FailedOverHTTP is told the address of each visitor whose password is not taken. It may be nil.
 	FailedOverHTTP func(host string)
 }
@@ -81,7 +83,7 @@ func (g *Guard) ByCertificate(state *tls.ConnectionState, host string) *Session 
 	if !named {
 		return nil
 	}
-	return &Session{guard: g, who: who, expires: certificate.NotAfter}
+	return &Session{guard: g, who: who, chains: chainsOf(state.VerifiedChains)}
 }
 
 // ByPassword checks a password against the user's SCRAM credentials. It returns ErrLoginFailed,

@@ -20,9 +20,9 @@ const maxVerdicts, maxVerdictNameBytes = 64, 249
 type Session struct {
 	guard *Guard
 	who   identity
-	// The proof was a password that fits these, or else a certificate that expires.
+	// The proof was a password that fits these, or else a certificate with these chains.
 	credentials []format.Credential
-	expires     time.Time
+	chains      []chain
 
 	mu sync.Mutex
 	// The rest is what follows from policy, and is forgotten when the node has a newer one.
@@ -111,14 +111,16 @@ func (s *Session) AllowsSome(op Operation, resource ResourceType) bool {
 	return s.catchUp() && (s.super || s.policy.allowsSome(s.who, op, resource))
 }
 
-// Ended reports whether the client's password has been deleted or replaced, or its certificate has expired.
+// Ended reports whether the client's password has been deleted or replaced, or its certificate has no chain left that is valid and trusted.
 func (s *Session) Ended(now time.Time) bool {
 	if s == Unrestricted {
 		return false
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return !s.catchUp() || s.credentials == nil && now.After(s.expires)
+	return !s.catchUp() || s.credentials == nil && !slices.ContainsFunc(s.chains, func(c chain) bool {
+		return !now.After(c.expires) && s.guard.config.Trusts(c.ca)
+	})
 }
 
 // IsAlteredBy reports whether the client may, by a request of its own, replace or delete the password that it has logged in with.

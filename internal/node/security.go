@@ -64,6 +64,13 @@ func (n *Node) secure(ctx context.Context) error {
 	); err != nil {
 		return err
 	}
+	var certificates *auth.Certificates
+	if s.TLS.Cert != "" {
+		var err error
+		if certificates, err = auth.LoadCertificates(s.TLS); err != nil {
+			return fmt.Errorf("TLS: %w", err)
+		}
+	}
 	if s.authenticates() {
 		warnings := &rate.Sometimes{First: 10, Interval: time.Second}
 		n.guard = auth.NewGuard(auth.Config{
@@ -71,17 +78,14 @@ func (n *Node) secure(ctx context.Context) error {
 			SuperUsers: s.offered().SuperUsers,
 			Policy:     func() *auth.Policy { return n.catalog.Snapshot().Policy() },
 			Secret:     func() []byte { return n.secret.Load()[:] },
+			Trusts:     certificates.Trusts,
 			FailedOverHTTP: func(host string) {
 				warnings.Do(func() { n.logger.Warn("a client failed to authenticate over HTTP", "client", host) })
 			},
 		})
 	}
-	if s.TLS.Cert == "" {
+	if certificates == nil {
 		return nil
-	}
-	certificates, err := auth.LoadCertificates(s.TLS)
-	if err != nil {
-		return fmt.Errorf("TLS: %w", err)
 	}
 	go certificates.Follow(ctx, n.logger)
 	l.kafka = transport.WithTLS(l.bareKafka, certificates.ServerConfig(len(s.Mechanisms) == 0))
