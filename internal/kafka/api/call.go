@@ -157,7 +157,7 @@ func (c *call) encodeAndAnswer(resp kmsg.Response) {
 	resp.SetVersion(c.version)
 	if metadata, encodesItself := resp.(metadataReply); encodesItself {
 		metadata.encodeReply(c)
-	} else if encoded := resp.AppendTo(c.beginReply().Buf); encoded != nil {
+	} else if encoded := withValidText(resp).AppendTo(c.beginReply().Buf); encoded != nil {
 		c.EndReply(encoded, nil)
 	} else {
 		c.conn.Drop("a reply does not fit its version")
