@@ -22,3 +22,6 @@ Java, librdkafka, kafka-python and Sarama are spared, since they refuse such a c
 
 **The cost.** Such a refusal waits for one write. An application that saw the error, wrote something else instead, and committed must now abort first, as it must with Java.
 During an upgrade, the batch gets REQUEST_TIMED_OUT while its coordinator is an old node, and an old coordinator that takes a doomed transaction over lets it commit.
+
+An independent test of the fix found one more. Under KIP-890, franz-go 1.20.7 seems to send no EndTxn when it aborts a transaction whose every batch was refused. Its next transaction then has the same epoch, and its commit gets TRANSACTION_ABORTABLE.
+The one after that commits. On the wire that is a transaction which lost its first batch, so the refusal stays. 1.21.7 is not affected. aiokafka needs a new producer after a refused batch, as before, since it leaves a gap in its sequences.

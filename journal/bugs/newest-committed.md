@@ -10,3 +10,4 @@
 That may cost one more get for each level of the index. As on Kafka, an aborted event can still be the answer.
 
 **The tests.** `TestTheNewestCommittedTimestampIsFoundBehindAnOpenPart`, and for packs `TestSearchesAgreeWithReadingEveryEvent`, which now has 2,000 searches with an end.
+`TestForReadCommittedASeekByTimeFindsNothingFromTheFirstOpenTransactionOn` asserted the old answer on real nodes, and now wants the committed event.

@@ -226,7 +226,7 @@ func TestForReadCommittedASeekByTimeFindsNothingFromTheFirstOpenTransactionOn(t 
 			w.wantSeeks(ctx, t, committed, stable)
 		}
 	}
-	onlyTheFirst := map[int64]int64{0: 0, first: 0, first + 1: -1, first + 2: -1, newest: -1}
+	onlyTheFirst := map[int64]int64{0: 0, first: 0, first + 1: -1, first + 2: -1, newest: 0}
 	wantAtEachNode(onlyTheFirst)
 	leaveOnlyPacks(ctx, t, cluster, bucket)
 	wantAtEachNode(onlyTheFirst)
