@@ -2,7 +2,6 @@ package api
 
 import (
 	"context"
-	"sync"
 
 	"github.com/twmb/franz-go/pkg/kerr"
 
@@ -48,14 +47,14 @@ type topicFinder struct {
 	needs      auth.Operation
 	refreshed  bool
 	refreshErr error
-	mu         sync.Mutex // for catchUp and newest
+	turn       chan struct{} // for catchUp and newest, which wait for the store with it
 	// The last that was found, since a topic's partitions come in a row.
 	lastRef wire.TopicRef
 	last    *catalog.Topic
 }
 
 func (s *Server) newTopicFinder(ctx context.Context, needs auth.Operation) *topicFinder {
-	return &topicFinder{server: s, ctx: ctx, caller: callerOf(ctx), needs: needs}
+	return &topicFinder{server: s, ctx: ctx, caller: callerOf(ctx), needs: needs, turn: make(chan struct{}, 1)}
 }
 
 // newClusterFinder is for a request that needs a right on the cluster, which then covers every topic.
@@ -63,7 +62,7 @@ func (s *Server) newClusterFinder(ctx context.Context, needs auth.Operation) (fi
 	if !callerOf(ctx).Allows(needs, auth.Cluster) {
 		return nil, errClusterDenied
 	}
-	return &topicFinder{server: s, ctx: ctx, caller: auth.Unrestricted}, nil
+	return &topicFinder{server: s, ctx: ctx, caller: auth.Unrestricted, turn: make(chan struct{}, 1)}, nil
 }
 
 // cachedTopicFinder never waits.
@@ -123,16 +122,16 @@ func (f *topicFinder) topicWith(ref wire.TopicRef, index int32) (*catalog.Topic,
 
 // catchUp is refresh for several goroutines.
 func (f *topicFinder) catchUp() error {
-	f.mu.Lock()
-	defer f.mu.Unlock()
+	f.turn <- struct{}{}
+	defer func() { <-f.turn }()
 	return f.refresh()
 }
 
 // newest is for an administrator, who must see what was just done through another node.
 // It too may be called from several goroutines.
 func (f *topicFinder) newest(ref wire.TopicRef) (*catalog.Topic, error) {
-	f.mu.Lock()
-	defer f.mu.Unlock()
+	f.turn <- struct{}{}
+	defer func() { <-f.turn }()
 	if err := f.refresh(); err != nil {
 		return nil, err
 	}
