@@ -123,6 +123,9 @@ func (s *Server) describeConfigs(ctx context.Context, req *kmsg.DescribeConfigsR
 		}
 		resp.Resources = append(resp.Resources, outcome)
 	}
+	if c := connOf(ctx); finder.refreshErr != nil && c.client.GivesUpOnSettings() {
+		c.Reset("its settings could not be read")
+	}
 	return resp
 }
 

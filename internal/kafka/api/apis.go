@@ -21,7 +21,7 @@ func servedAPIs() []api {
 	return []api{
 		{kmsg.Produce, 0, 13, appends, handler{cost: produceCost, start: (*Server).startProduce}},
 		{kmsg.Fetch, 4, 18, reads, handler{cost: fetchCost, start: (*Server).startFetch}},
-		{kmsg.ListOffsets, 1, 11, reads, asHeartbeat(weighed(withTimeout(seekTimeout, (*Server).listOffsets), (*Server).weighSeeks))},
+		{kmsg.ListOffsets, 1, 11, reads, asHeartbeat(weighed(decoding((*Server).startListOffsets), (*Server).weighSeeks))},
 		{kmsg.OffsetForLeaderEpoch, 0, 4, reads, checksPositions(concurrent((*Server).offsetForLeaderEpoch))},
 
 		{kmsg.InitProducerID, 0, 5, changesOrRefuses, concurrent((*Server).initProducerID)},
@@ -173,21 +173,24 @@ func adminTimeout(req kmsg.Request) time.Duration {
 
 func withTimeout[Request kmsg.Request](timeout func(kmsg.Request) time.Duration,
 	handle func(*Server, context.Context, Request) kmsg.Response) handler {
-	return decoding(func(s *Server, c *call, req Request) {
-		asked, bound := footprintOf(req), c.bind()
-		awaitRoom, admitted := c.admit(req, asked.bytes(), transport.Weight{Bytes: asked.weight()})
-		if !admitted {
+	return decoding(func(s *Server, c *call, req Request) { startTimed(s, c, req, timeout, handle) })
+}
+
+func startTimed[Request kmsg.Request](s *Server, c *call, req Request, timeout func(kmsg.Request) time.Duration,
+	handle func(*Server, context.Context, Request) kmsg.Response) {
+	asked, bound := footprintOf(req), c.bind()
+	awaitRoom, admitted := c.admit(req, asked.bytes(), transport.Weight{Bytes: asked.weight()})
+	if !admitted {
+		return
+	}
+	go func() {
+		if !awaitRoom(0) {
 			return
 		}
-		go func() {
-			if !awaitRoom(0) {
-				return
-			}
-			ctx, cancel := context.WithTimeout(bound, timeout(req)-c.timeUsed(req))
-			defer cancel()
-			c.replyUnlessOld(handle(s, c.within(ctx), req))
-		}()
-	})
+		ctx, cancel := context.WithTimeout(bound, timeout(req)-c.timeUsed(req))
+		defer cancel()
+		c.replyUnlessOld(handle(s, c.within(ctx), req))
+	}()
 }
 
 type callKey struct{}

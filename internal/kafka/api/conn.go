@@ -35,8 +35,9 @@ type conn struct {
 	pause  *steer.PauseState
 
 	// These belong to the reader.
-	login    login
-	clientID string
+	login      login
+	clientID   string
+	watermarks watermarks
 
 	// session belongs to the fetch whose turn has come.
 	session *fetchSession

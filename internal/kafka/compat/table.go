@@ -45,6 +45,8 @@ const (
 	StandInForReaders
 	AbortsByItself
 	HeldMarkers
+	PairedWatermarks
+	RepeatDescribe
 
 	// unknownFranzGo has no row. It marks a franz-go that gives no version, for [Traits.ForOldFranzGo].
 	unknownFranzGo
@@ -277,6 +279,18 @@ var table = []workaround{
 		remedy: "A stored batch gets its offset with the code DUPLICATE_SEQUENCE_NUMBER. The client reports success at that offset, and infers nothing. " +
 			"The code shows only in its debug log and on the wire, and does not mean that anything was sent twice.",
 		code: "kafka/compat/produce_answers.go", journal: "bugs/c-librdkafka-aborts.md#an-ack-that-covers-one-batch",
+	},
+	{
+		name: "paired-watermarks", member: PairedWatermarks, affects: []releases{librdkafka.all()},
+		problem: "`query_watermark_offsets` makes two requests. If the first fails and the second succeeds, it can report an empty partition, with no error.",
+		remedy:  "The second request gets the first one's error.",
+		code:    "kafka/api/02_list_offsets_watermarks.go", journal: "bugs/empty-watermarks.md",
+	},
+	{
+		name: "repeat-describe", member: RepeatDescribe, affects: []releases{java.all()},
+		problem: "The admin client retries no error in a reply to DescribeConfigs. A Kafka Connect worker that gets one as it starts exits.",
+		remedy:  "A node that cannot read the catalog in time resets the connection. The client then asks again, until its own timeout.",
+		code:    "kafka/api/32_describe_configs.go", journal: "bugs/settings-not-asked-again.md",
 	},
 	{
 		name: "no-refusals", member: NoRefusals, affects: []releases{franzGo.before("1.20.7")},

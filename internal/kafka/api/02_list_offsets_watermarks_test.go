@@ -1,0 +1,45 @@
+package api
+
+import (
+	"testing"
+
+	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"driftlog/internal/log/lane"
+)
+
+func TestLibrdkafkaIsRefusedTheSecondWatermarkIfItWasRefusedTheFirst(t *testing.T) {
+	type step struct {
+		partition       int32
+		timestamp       int64
+		faulty, refused bool
+	}
+	const low, high = earliestTimestamp, latestTimestamp
+	failedLow := step{0, low, true, true}
+	for name, story := range map[string]struct {
+		software string
+		steps    []step
+	}{
+		"one call, and the next": {"librdkafka", []step{failedLow, {0, high, false, true}, {0, low, false, false}, {0, high, false, false}}},
+		"two calls at once":      {"librdkafka", []step{failedLow, {1, low, false, false}, {1, high, false, false}, {0, high, false, true}}},
+		"after a lone earliest":  {"librdkafka", []step{failedLow, failedLow, {0, low, false, false}, {0, high, false, false}}},
+		"after a lone latest":    {"librdkafka", []step{{0, high, true, true}, {0, low, false, false}, {0, high, false, false}}},
+		"another client":         {"apache-kafka-java", []step{failedLow, {0, high, false, false}}},
+	} {
+		inVirtualTime(t, Config{}, func(t *testing.T, s *testServer) {
+			c := s.dialNamed(story.software)
+			for i, step := range story.steps {
+				s.fake.change(func() {
+					if clear(s.fake.faults); step.faulty {
+						s.fake.faults[events(step.partition)] = lane.ErrNotOwner
+					}
+				})
+				asked := kmsg.ListOffsetsRequestTopicPartition{Partition: step.partition, CurrentLeaderEpoch: -1, Timestamp: step.timestamp}
+				req := &kmsg.ListOffsetsRequest{Version: 7, Topics: []kmsg.ListOffsetsRequestTopic{{Topic: "events", Partitions: []kmsg.ListOffsetsRequestTopicPartition{asked}}}}
+				if got := ask[*kmsg.ListOffsetsResponse](c, req).Topics[0].Partitions[0]; (got.ErrorCode != 0) != step.refused || (got.Offset < 0) != step.refused {
+					t.Errorf("%s: step %d gets %+v", name, i, got)
+				}
+			}
+		})
+	}
+}
