@@ -208,6 +208,9 @@ T transactions, H a hang, S security, M memory, P a promise of time, and C a tes
 | [retry-time-after-cleaning](retry-time-after-cleaning.md) | The retry of a cleaned batch got another event's append time |
 | [timed-out-and-fenced](timed-out-and-fenced.md) | A producer that aborts after a timeout is fenced for good (open) |
 | [old-retry-append-time](old-retry-append-time.md) | An old retry is refused under LogAppendTime (open in part) |
+| [empty-watermarks](empty-watermarks.md) | librdkafka was told that a partition was empty |
+| [settings-not-asked-again](settings-not-asked-again.md) | One node's short fault ended a starting Kafka Connect worker |
+| [reframed-get](reframed-get.md) | Part of an object was taken for the whole (open in part) |
 | [lost-spill](lost-spill.md) | A retry was stored again after its producer's spill was lost |
 | [late-retries-and-foreign-ids](late-retries-and-foreign-ids.md) | Retries of deleted batches, and appends under another's producer id (open in part) |
 | [kafkajs-overlapping-sends](kafkajs-overlapping-sends.md) | The refusal after an abort reorders KafkaJS's sends, and fails old Sarama's (open) |
