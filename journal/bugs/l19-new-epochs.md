@@ -50,7 +50,8 @@ The entry says where the last five batches are. The index by time spares the rea
 
 Transactions are not compared: the coordinator raises their epochs, and what they send again was aborted. Sarama 1.62 retries a batch in the epoch that it first had, so by its source it makes no copies. franz-go makes them only after OUT_OF_ORDER_SEQUENCE_NUMBER, and keeps their timestamps.
 
-If the batches have been deleted or cleaned, and the last was stored within 15 minutes, the owner refuses an event that was made before that. It must also be in a batch with a known digest, or have been made in the 15 minutes before.
+If the batches have been deleted or cleaned, and the last was stored within 15 minutes, the owner refuses an event that was made before that. It must also be in a batch with a known digest, or have been made in the 5 s before.
+That was 15 minutes at first, which was wrong. An independent test gave librdkafka timestamps that lagged by five minutes, and one event that was too large. Its next 200 events were all new, and all refused.
 
 These are single runs of the independent check, of 135 s on four cores. Its impatient producers have a delivery timeout of 5 s.
 
@@ -65,13 +66,14 @@ No producer ended, before or after, and no patient one had an error.
 
 - A producer that has given up on an event fails 8 to 20% more of them. Those are the copies, and any new events that share their batches.
 - A new event that begins an epoch is refused if it has the bytes and the millisecond of a recent one. A producer that sends only one event, with one fixed timestamp, must be replaced once it has given up.
+- If its last batches have left the log, new events that are dated in the 5 s before the last of those was stored are refused too.
 - A new epoch waits for its predecessor's batches to be committed, and for up to five gets. It gets a timeout while those cannot be read.
 
 **The tests** are in `resent_test.go`, first `TestABatchThatIsSentAgainInANewEpochIsStoredOnce`. `TestAProducerThatGivesUpOnSomeEventsStoresNoOtherTwiceOrOutOfOrder` has the real clients.
 
 ## What is left
 
-`new-epoch-duplicates` now takes timestamps that the application has set, or a wrong clock, and one of these:
+`new-epoch-duplicates` now takes timestamps that the application has set, a wrong clock, or over 5 s until the producer's last batch was stored, and one of these:
 
 - The original has been deleted or cleaned, and the copy's batch is cut anew, or is dated ahead, or comes 15 minutes later. `TestADeletedEventWithAnOldTimestampIsNotStoredAgainInABatchThatIsCutAnew` shows the first. The last needs no odd timestamp, but a delivery timeout of that length.
 - Five later batches have been stored, and timestamps do not rise, so that the search ends too soon.

@@ -3,6 +3,7 @@ package lane
 import (
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kmsg"
@@ -22,7 +23,7 @@ type hasty struct {
 	logAppendTime bool
 }
 
-func newHasty() hasty { return hasty{start: time.Now().Add(-time.Minute).UnixMilli(), step: 1} }
+func newHasty() hasty { return hasty{start: time.Now().Add(-2 * time.Second).UnixMilli(), step: 1} }
 
 func (h hasty) batch(epoch int16, sequence int32, letters string) batch.Batch {
 	var records []kmsg.Record
@@ -177,8 +178,8 @@ func TestANewEpochIsLeftInDoubtWhileTheLogCannotBeRead(t *testing.T) {
 }
 
 func TestAnEventThatHasLeftTheLogIsNotStoredAgainInANewEpoch(t *testing.T) {
-	for name, cut := range cuts {
-		t.Run(name, func(t *testing.T) {
+	for _, cut := range cuts {
+		synctest.Test(t, func(t *testing.T) {
 			s, h := newStage(t), newHasty()
 			owner := s.found()
 			h.store(owner, "AB", "C")
@@ -197,12 +198,23 @@ func TestAnEventThatHasLeftTheLogIsNotStoredAgainInANewEpoch(t *testing.T) {
 }
 
 func TestADeletedEventFromBeforeTheLastFiveBatchesIsNotStoredAgainInANewEpoch(t *testing.T) {
-	s, h := newStage(t), newHasty()
+	synctest.Test(t, func(t *testing.T) {
+		s, h := newStage(t), newHasty()
+		owner := s.found()
+		h.store(owner, strings.Split("ABCDEFGH", "")...)
+		s.must(owner.keep(cuts["trimmed"](2)))
+		s.wantError(h.send(owner, 1, 0, "B"), ErrResent)
+		s.wantOffset(h.send(owner, 2, 0, "I"), 8)
+	})
+}
+
+func TestAProducerWhoseTimestampsLagBeginsAnEpochThoughItsBatchesHaveLeftTheLog(t *testing.T) {
+	s, h := newStage(t), hasty{start: time.Now().Add(-5 * time.Minute).UnixMilli(), step: 1}
 	owner := s.found()
-	h.store(owner, strings.Split("ABCDEFGH", "")...)
+	h.store(owner, "A", "B")
 	s.must(owner.keep(cuts["trimmed"](2)))
 	s.wantError(h.send(owner, 1, 0, "B"), ErrResent)
-	s.wantOffset(h.send(owner, 2, 0, "I"), 8)
+	s.wantOffset(h.send(owner, 2, 0, "C"), 2)
 }
 
 // Format 1 has no digests, so the retry is refused, and its client begins a new epoch.

@@ -24,6 +24,8 @@ const (
 	// resentWithin is longer than any client's default delivery timeout, and clockSlack allows for a producer's clock that
 	// is ahead of the store's. Both matter only if the log no longer has the batches to compare.
 	resentWithin, clockSlack = 15 * time.Minute, time.Second
+	// storedWithin is how soon after it was made an event is taken to have been stored. It also bounds the new events that can be refused for their time alone.
+	storedWithin = 5 * time.Second
 )
 
 // A Comparison asks whether the first batch of an epoch begins with an event that an earlier epoch has stored.
@@ -153,7 +155,7 @@ func (c *comparing) look(data []byte) {
 }
 
 // seemsAmongUnread is for the producer's batches that have been deleted or cleaned. The entry's digests know a batch
-// that is sent again whole. One that was cut anew is known only by having been made before the last of them was stored.
+// that is sent again whole. One that was cut anew is known only by having been made just before the last of them was stored.
 func (c *comparing) seemsAmongUnread() bool {
 	stored := c.log.Now.Add(-c.Comparison.Idle)
 	if c.Spill.Producers > 0 {
@@ -172,7 +174,7 @@ func (c *comparing) seemsAmongUnread() bool {
 			return true
 		}
 	}
-	return unread && waited < resentWithin
+	return unread && waited < storedWithin
 }
 
 // showAt reads the chunk or run that holds an offset, unless all of that is older than a time.
