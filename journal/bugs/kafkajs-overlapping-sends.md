@@ -19,6 +19,9 @@ The client awaits that answer, so a batch of that partition which follows it was
 
 **A wrong guess** was that this would do. A node with no link to the owner yet could say nothing of a batch's age, and the trial still had B, C, A. The answer now waits until each owner has shown its clock on a link.
 
+**A second** was that nothing else goes by the coordinator's name. Nodes still reported that they had sent the client to the owner, which then took itself for cut off from clients.
+`TestAProducersTransactionOutlivesAnOwnerThatFreezesAndWakesAsAZombie` showed that in three runs of three. They now report the node that they have named.
+
 **The test** is `TestTheBatchAfterAnAbortIsTakenAtItsFirstTryAndALateOneIsNot`. It replaces one with franz-go's connections, on which the refusal remains, and does no harm.
 
 **The cost.** Their transactions' requests take a hop more. Sarama before 1.41 with a `Version` of 2.4 or later now uses one node for everything, as KafkaJS does, since Metadata does not show that it is transactional.

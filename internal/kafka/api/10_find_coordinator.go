@@ -63,7 +63,7 @@ func (s *Server) coordinatorOf(ctx context.Context, kind int8, key string) kmsg.
 		}
 		if ok {
 			c.NodeID, c.Host, c.Port, c.ErrorMessage = told.ID, told.Host, told.Port, s.deputyNote(named, key)
-			s.config.Visits.sought.Or(1 << (named.ID % 64))
+			s.config.Visits.sought.Or(1 << (told.ID % 64))
 		} else {
 			c.ErrorCode = kerr.CoordinatorNotAvailable.Code
 		}
