@@ -6,7 +6,6 @@ import (
 	"runtime"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kmsg"
@@ -15,6 +14,7 @@ import (
 	"driftlog/internal/cluster/routing"
 	"driftlog/internal/format"
 	"driftlog/internal/kafka/api"
+	"driftlog/internal/processor"
 	"driftlog/internal/store"
 )
 
@@ -25,15 +25,10 @@ const (
 	computeShare = 6
 )
 
-func cpuTime() time.Duration {
-	var usage syscall.Rusage
-	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // fails only on a bad argument
-	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
-}
-
 // compute keeps two threads busy, and reports whether they got their share of the time, and were not stopped for half of it.
+// A node that can count on less than that is held to its own share.
 func compute() (keptPace bool) {
-	threads, began, before := min(2, runtime.GOMAXPROCS(0)), time.Now(), cpuTime()
+	threads, began, before := min(2, runtime.GOMAXPROCS(0)), time.Now(), processor.Used()
 	var spinning sync.WaitGroup
 	var stopped atomic.Int64
 	for range threads {
@@ -49,7 +44,8 @@ func compute() (keptPace bool) {
 	}
 	spinning.Wait()
 	asked := time.Duration(threads) * time.Since(began)
-	return computeShare*(cpuTime()-before) >= asked && 2*time.Duration(stopped.Load()) < asked
+	due := min(asked, time.Duration(processor.Share()*float64(time.Since(began))))
+	return computeShare*(processor.Used()-before) >= due && time.Duration(stopped.Load()) < asked-due/2
 }
 
 // shedClients hangs up on them once in each spell of being slow, when its lanes are gone. Its refusals, and the news

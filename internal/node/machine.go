@@ -4,7 +4,6 @@ import (
 	"context"
 	"log/slog"
 	"net"
-	"runtime"
 	runtimemetrics "runtime/metrics"
 	"time"
 
@@ -12,6 +11,7 @@ import (
 
 	"driftlog/internal/admission"
 	"driftlog/internal/dns"
+	"driftlog/internal/processor"
 	"driftlog/internal/store"
 	"driftlog/internal/store/driver"
 )
@@ -27,7 +27,7 @@ type Machine struct {
 
 	// Compute keeps the processors busy for a moment, and reports whether it got the use of them.
 	Compute func() (keptPace bool)
-	// Computed is the processor time that the node has used, divided by the processors that it may use.
+	// Computed is the processor time that the node has used, divided by the processors that it can count on.
 	Computed func() time.Duration
 	// MemoryUse is what the node takes.
 	MemoryUse func() MemoryUse
@@ -45,7 +45,7 @@ type Listener interface {
 func ThisMachine() Machine {
 	return Machine{
 		Listen: listenTCP, Dial: new(dns.Dialer).DialContext, OpenBucket: openBucket,
-		Compute: compute, Computed: func() time.Duration { return cpuTime() / time.Duration(runtime.GOMAXPROCS(0)) },
+		Compute: compute, Computed: new(processor.Meter).Filled,
 		MemoryUse: readMemoryUse, Now: time.Now,
 	}
 }

@@ -86,6 +86,7 @@ var layers = []string{
 	"store",
 	"log/part",
 	"pause",
+	"processor",
 	"sleep",
 	"textio",
 	"timing",
