@@ -229,6 +229,8 @@ T transactions, H a hang, S security, M memory, P a promise of time, and C a tes
 | [reversed-by-a-late-add](reversed-by-a-late-add.md) | A late Add at a new coordinator let an abort reverse a commit |
 | [costly-patterns](costly-patterns.md) | Many patterns held up a shard's other groups |
 | [answers-kept-in-an-outage](answers-kept-in-an-outage.md) | Answers that nobody waited for were kept through an outage |
+| [ended-ca](ended-ca.md) | An open connection outlived its CA |
+| [names-not-text](names-not-text.md) | A name that was not UTF-8 crashed other clients' listings |
 | [decoy-salts](decoy-salts.md) | A stranger could tell which users exist |
 | [late-commit-at-deputy](late-commit-at-deputy.md) | A commit that a deputy had held replaced a later one |
 | [kafka-python-stops](kafka-python-stops.md) | kafka-python sends nothing after a delivery timeout |
