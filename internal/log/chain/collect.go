@@ -24,7 +24,7 @@ func Horizon(older, needed format.Position) format.Position {
 // The visitor's error says that some slots of the page have been left out.
 func ListGarbage(ctx context.Context, client store.Client, lane format.LaneID, from format.Epoch, horizon format.Position, visit func([]Listed, error)) error {
 	l := Lister{client, lane}
-	return l.pages(ctx, format.SlotsPrefix(lane), format.EpochSlotsPrefix(lane, from), format.ParseSlotKey, &horizon, func(p page) {
+	return l.pages(ctx, store.Collect, format.SlotsPrefix(lane), format.EpochSlotsPrefix(lane, from), format.ParseSlotKey, &horizon, func(p page) {
 		visit(l.withoutClosingSeals(ctx, p, horizon.Epoch))
 	})
 }
@@ -41,17 +41,17 @@ type KeyParser func(format.LaneID, string) (format.Position, error)
 // List shows a visitor, page by page, the objects under a prefix, up to the first that is not before
 // a position, if one is given. Keys that are not ours are left out.
 func (l Lister) List(ctx context.Context, prefix string, parse KeyParser, before *format.Position, visit func([]Listed)) error {
-	return l.pages(ctx, prefix, "", parse, before, func(p page) { visit(p.objects) })
+	return l.pages(ctx, store.Collect, prefix, "", parse, before, func(p page) { visit(p.objects) })
 }
 
 // Slots shows a visitor the slots from one position to another, both included.
-func (l Lister) Slots(ctx context.Context, first, last format.Position, visit func(Listed)) error {
+func (l Lister) Slots(ctx context.Context, class store.Class, first, last format.Position, visit func(Listed)) error {
 	after := format.EpochSlotsPrefix(l.Lane, first.Epoch)
 	if first.Slot--; first.Slot >= 0 {
 		after = format.SlotKey(l.Lane, first)
 	}
 	last.Slot++
-	return l.pages(ctx, format.SlotsPrefix(l.Lane), after, format.ParseSlotKey, &last, func(p page) {
+	return l.pages(ctx, class, format.SlotsPrefix(l.Lane), after, format.ParseSlotKey, &last, func(p page) {
 		for _, slot := range p.objects {
 			visit(slot)
 		}
@@ -71,9 +71,9 @@ type page struct {
 	first, last bool
 }
 
-func (l Lister) pages(ctx context.Context, prefix, after string, parse KeyParser, before *format.Position, visit func(page)) error {
+func (l Lister) pages(ctx context.Context, class store.Class, prefix, after string, parse KeyParser, before *format.Position, visit func(page)) error {
 	for first := true; ; first = false {
-		objects, err := store.Do(ctx, l.Client, store.Request{Op: store.List, Class: store.Collect, Key: prefix, After: after, Limit: store.MaxListKeys}).Listing()
+		objects, err := store.Do(ctx, l.Client, store.Request{Op: store.List, Class: class, Key: prefix, After: after, Limit: store.MaxListKeys}).Listing()
 		if err != nil {
 			return err
 		}

@@ -73,7 +73,7 @@ func (c *Chores) date(ctx context.Context, segments []format.Position, bodies []
 	if first < 0 {
 		return nil
 	}
-	oldest, err := store.Decode(c.heads(ctx, segments[first:first+1])[0], format.DecodeSegment)
+	oldest, err := store.Decode(c.heads(ctx, store.Pack, segments[first:first+1])[0], format.DecodeSegment)
 	if err != nil || time.UnixMilli(oldest.Date.Millis+oldest.Date.BehindMillis).After(recent) {
 		return err
 	}
@@ -84,7 +84,7 @@ func (c *Chores) date(ctx context.Context, segments []format.Position, bodies []
 	}
 	var dated int
 	var stamp int64
-	for i, got := range c.heads(ctx, lasts) {
+	for i, got := range c.heads(ctx, store.Pack, lasts) {
 		s := stretches[i]
 		head, failure := store.Decode(got, format.DecodeSegment)
 		// The store's clock may have been set back just then. And a segment counts only once those before it have landed too.
@@ -106,7 +106,7 @@ func (c *Chores) stretches(ctx context.Context, segments []format.Position, bodi
 	var s stretch
 	from, next := segments[0], chain.Nowhere
 	from.Slot = max(from.Slot-slotsInFlight, 0)
-	err = chain.Lister{Client: c.client, Lane: c.lane}.Slots(ctx, from, segments[len(segments)-1], func(slot chain.Listed) {
+	err = chain.Lister{Client: c.client, Lane: c.lane}.Slots(ctx, store.Pack, from, segments[len(segments)-1], func(slot chain.Listed) {
 		if slot.At != next {
 			s.unbroken = slot.At.Slot
 		}
@@ -131,9 +131,9 @@ func (c *Chores) stretches(ctx context.Context, segments []format.Position, bodi
 }
 
 // heads reads, side by side, at least the head of what is in each of a few slots.
-func (c *Chores) heads(ctx context.Context, slots []format.Position) (results []store.Result) {
+func (c *Chores) heads(ctx context.Context, class store.Class, slots []format.Position) (results []store.Result) {
 	get := func(at format.Position, length int) store.Pending {
-		return c.client.Start(ctx, store.Request{Op: store.Get, Class: store.Collect, Key: format.SlotKey(c.lane, at), Range: store.Range{Length: int64(length)}})
+		return c.client.Start(ctx, store.Request{Op: store.Get, Class: class, Key: format.SlotKey(c.lane, at), Range: store.Range{Length: int64(length)}})
 	}
 	var gets []store.Pending
 	for _, at := range slots {

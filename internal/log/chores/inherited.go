@@ -143,7 +143,7 @@ func (c *Chores) outlived(ctx context.Context, segments []chain.Listed) (keys []
 		for _, s := range some {
 			slots = append(slots, s.At)
 		}
-		for i, got := range c.heads(ctx, slots) {
+		for i, got := range c.heads(ctx, store.Collect, slots) {
 			s := some[i]
 			failure = cmp.Or(failure, got.Err)
 			if segment, err := store.Decode(got, format.DecodeSegment); err == nil && segment.Lane == c.lane && segment.At == s.At {

@@ -1,6 +1,7 @@
 package lane
 
 import (
+	"context"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -8,6 +9,7 @@ import (
 	"driftlog/internal/format"
 	"driftlog/internal/log/archive"
 	"driftlog/internal/log/chores"
+	"driftlog/internal/store"
 )
 
 const fortnight = 14 * 24 * time.Hour
@@ -125,5 +127,27 @@ func TestAnInheritedEventIsNoOlderThanTheLandingOfTheSegmentsBeforeIt(t *testing
 		a := newAger(s.successor())
 		a.wantStartAfter(time.Hour, 0)
 		a.wantStartAfter(2*time.Second, 1)
+	})
+}
+
+// uncollecting is a store that fails the test for a request of the lowest class.
+type uncollecting struct{ *stage }
+
+func (c uncollecting) Start(ctx context.Context, r store.Request) store.Pending {
+	if r.Class == store.Collect {
+		c.Errorf("a request for %s waits behind the deletes", r.Key)
+	}
+	return c.stage.Start(ctx, r)
+}
+
+func TestALatePackWaitsForNoRequestOfALowerClass(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newStage(t)
+		s.found().commit(0)
+		time.Sleep(time.Hour)
+		host := s.successor().host(nil)
+		host.Index.Client, host.PackSpan = uncollecting{s}, time.Minute
+		_, err := chores.New(host).Pack(t.Context(), archive.PackBytes, archive.PackBytes)
+		s.must(err)
 	})
 }
