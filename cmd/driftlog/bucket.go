@@ -110,6 +110,9 @@ func (h heldCatalog) readToEnd(ctx context.Context) error {
 		lanes = append(lanes, id)
 	}
 	demands, err := laneio.ReadDemands(ctx, store.Impatient(h.client), lanes)
+	if errors.Is(err, store.ErrGivenUp) {
+		err = nil // one lane that the store will not serve must not keep a user from being deleted
+	}
 	if h.Expect(demands.CatalogSlots); err != nil || !h.Short() {
 		return err
 	}

@@ -38,6 +38,14 @@ func (n Needs) With(more ...LaneSlot) Needs {
 	return n
 }
 
+// After returns a lane's needs once it has folded a segment. One that names only its own lane drops them all.
+func (n Needs) After(segment *Segment) Needs {
+	if len(segment.Needs) == 1 && segment.Needs[0].Lane == segment.Lane {
+		return nil
+	}
+	return n.With(segment.Needs...)
+}
+
 // NeedHeadBytes is the most that one adds to a segment's head.
 const NeedHeadBytes = 32
 

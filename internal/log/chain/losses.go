@@ -127,6 +127,9 @@ func (f *Follower) readLast(ctx context.Context, listing store.Result, from form
 	}
 	for _, object := range slices.Backward(objects) {
 		at, stray := format.ParseSlotKey(f.lane, object.Key)
+		if stray == nil && at.Epoch > from.Epoch {
+			f.Witness(format.Position{Epoch: at.Epoch}) // its open record was written
+		}
 		if stray != nil || at.Epoch != from.Epoch || at.Before(from) || object.Size <= int64(len(format.Seal{Lane: f.lane, At: at}.Encode())) {
 			continue
 		}

@@ -107,7 +107,7 @@ func (s *State) LeaderEpochOf(p *Partition) int32 { return int32(s.Next.Epoch) +
 func (s *State) Apply(segment *format.Segment) error { return s.Advance(segment, s.apply) }
 
 func (s *State) apply(segment *format.Segment) error {
-	s.Needs = s.Needs.With(segment.Needs...)
+	s.Needs = s.Needs.After(segment)
 	for _, recalled := range segment.Recalled {
 		if p := s.partitions[recalled.Partition]; p != nil {
 			p.Producers.Restore(recalled.Producer)

@@ -160,3 +160,11 @@ func TestALaneWhoseNewestCheckpointIsDamagedIsTakenOverFromTheOlder(t *testing.T
 	s.must(s.bucket.Delete(t.Context(), []string{newest}))
 	s.wantEnd(s.successor(), 2)
 }
+
+func TestAnEpochOfWhichOnlySegmentsAreLeftIsNotOpenedAgain(t *testing.T) {
+	s := newStage(t)
+	s.found()
+	s.successor().commit(0)
+	s.must(s.bucket.Delete(t.Context(), []string{format.OpenKey(0, 1)}))
+	s.wantNoTakeover(fold.NewFollower(s, 0))
+}

@@ -44,8 +44,18 @@ func (p *Progress) Known() format.Needs {
 	return p.all
 }
 
+// DropNeeds commits that the lane needs nothing of what it did.
+func (o *Owner) DropNeeds(done func(error)) {
+	o.droppingNeeds = true
+	o.Keep(format.Upkeep{}, done)
+}
+
 // needsOf is what a segment adds to the lane's [format.Needs]. One whose head is full leaves that to the next.
 func (o *Owner) needsOf(segment *format.Segment, headBytes int) (needs format.Needs) {
+	if o.droppingNeeds && headBytes+format.NeedHeadBytes <= o.limits.Bounds.HeadRoom() {
+		o.droppingNeeds = false
+		return format.Needs{{Lane: segment.Lane, At: segment.At}}
+	}
 	marks := func(run format.Run) bool { return len(run.Markers) > 0 }
 	if o.Others == nil || !slices.ContainsFunc(segment.Runs, marks) && !slices.ContainsFunc(segment.ShardRecords, format.ShardRecord.OfTransaction) {
 		return nil

@@ -59,6 +59,8 @@ type Owner struct {
 	Log
 	// Others may be set before the first event. Without it no segment has needs.
 	Others *Progress
+	// droppingNeeds is for the next segment.
+	droppingNeeds bool
 
 	limits Limits
 	// cutBytes is the bodies of the segments that are cut, and not yet committed.

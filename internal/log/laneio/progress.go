@@ -1,11 +1,13 @@
 package laneio
 
 import (
+	"context"
 	"math"
 	"slices"
 
 	"driftlog/internal/format"
 	"driftlog/internal/log/fold"
+	"driftlog/internal/log/lane"
 )
 
 // noteProgress comes before a segment's acks. So as a rule a transaction's shard has heard of its batches when it is asked to commit them.
@@ -35,3 +37,6 @@ func (l *Lane) noteProgress(segment *format.Segment) {
 		l.config.NotifyShards(shards)
 	}
 }
+
+// DropNeeds waits for [lane.Owner.DropNeeds].
+func (l *Lane) DropNeeds(ctx context.Context) error { return l.await(ctx, (*lane.Owner).DropNeeds) }

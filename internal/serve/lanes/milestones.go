@@ -2,8 +2,10 @@ package lanes
 
 import (
 	"context"
+	"sync"
 	"time"
 
+	"driftlog/internal/cluster/mesh"
 	"driftlog/internal/format"
 	"driftlog/internal/log/chain"
 	"driftlog/internal/log/fold"
@@ -19,33 +21,47 @@ const (
 	milestonesPerCollection = 16
 )
 
-// leaveMilestones puts one as the epoch begins, and then whenever the lane has moved on.
+// leaveMilestones puts one as the epoch begins, and then whenever the lane has moved on. It never waits for their collection.
 func (t *ownership) leaveMilestones(ctx context.Context, l *laneio.Lane) {
-	client, last, count := t.owner.Store, chain.Nowhere, 0
-	watch := t.owner.Lanes.Metrics.Watch("milestone", t.owner.Lanes.Logger.With("lane", l.ID))
-	defer watch.Close()
-	leave := func() error {
+	client, last, count, gathered := t.owner.Store, chain.Nowhere, 0, mesh.NewBell()
+	repeat := func(due mesh.Bell, round func() error) {
+		watch := t.owner.Lanes.Metrics.Watch("milestone", t.owner.Lanes.Logger.With("lane", l.ID))
+		defer watch.Close()
+		for ; ctx.Err() == nil && due.Await(ctx); sleep.For(ctx, milestoneInterval) {
+			if watch.Round(round) != nil {
+				due.Ring()
+			}
+		}
+	}
+	var collecting sync.WaitGroup
+	defer collecting.Wait()
+	collecting.Go(func() { repeat(gathered, func() error { return chain.CollectMilestones(ctx, client, l.ID) }) })
+	t.moved.Ring()
+	repeat(t.moved, func() error {
 		tip := tipOf(l)
 		if tip.Next == last {
 			return nil
 		}
 		if err := store.Do(ctx, client, tip.Milestone(store.Pack)).Err; err != nil {
-			t.moved.Ring()
 			return err
 		}
-		if last, count = tip.Next, count+1; count%milestonesPerCollection != 2 { // early in each epoch, but not in the rush of its takeover
-			return nil
+		if last, count = tip.Next, count+1; count%milestonesPerCollection == 2 { // early in each epoch, but not in the rush of its takeover
+			gathered.Ring()
 		}
-		return chain.CollectMilestones(ctx, client, l.ID)
-	}
-	for t.moved.Ring(); ctx.Err() == nil && t.moved.Await(ctx); sleep.For(ctx, milestoneInterval) {
-		_ = watch.Round(leave) // which reports a failure
-	}
+		return nil
+	})
 }
 
-// declareNeeds lists the lane among the [Dependents], once a segment has needs. Every owner does, since an earlier one may have died too soon.
-func (t *ownership) declareNeeds(ctx context.Context, l *laneio.Lane) {
-	if l.Inspect(func(state *fold.State) { t.noteNeeds(state.Needs) }); !t.needs.Await(ctx) {
+// declareNeeds lists the lane among the [Dependents], once a segment has needs.
+// If it has inherited needs and is not listed, an operator has waived them. They are dropped, or a lane that was taken short would be refused again.
+func (t *ownership) declareNeeds(ctx context.Context, l *laneio.Lane, inherited bool) {
+	if inherited {
+		listed := store.Do(ctx, t.owner.Store, store.Request{Op: store.Get, Class: store.Live, Key: format.DependentKey(l.ID), Impatient: true})
+		if !listed.Absent() || l.DropNeeds(ctx) != nil {
+			return
+		}
+	}
+	if !t.needs.Await(ctx) {
 		return
 	}
 	tip := tipOf(l)

@@ -66,7 +66,7 @@ func (o *Owner) Own(ctx context.Context, state *fold.State) {
 	o.Metadata.CatchUpWith(ctx, state)
 	o.Metadata.NoteVersion(state.Version)
 	t := &ownership{owner: o, over: make(chan struct{}), moved: mesh.NewBell(), needs: mesh.NewBell()}
-	holdings := state.Holdings()
+	holdings, hasNeeds := state.Holdings(), len(state.Needs) > 0
 	l := laneio.New(o.Lanes, state, t)
 	t.decisions = o.Ownerships.Begin(l.ID, l, holdings)
 	o.Feeds.Begin(l)
@@ -80,7 +80,7 @@ func (o *Owner) Own(ctx context.Context, state *fold.State) {
 	var tasks sync.WaitGroup
 	tasks.Go(func() { o.Cluster.Watch(ctx, t.decisions.Obey) })
 	tasks.Go(func() { t.leaveMilestones(ctx, l) })
-	tasks.Go(func() { t.declareNeeds(ctx, l) })
+	tasks.Go(func() { t.declareNeeds(ctx, l, hasNeeds) })
 	tasks.Go(func() { o.move(ctx, l, "release", t.send) })
 	tasks.Go(func() { o.move(ctx, l, "adopt", t.decisions.Receive) })
 	tasks.Go(func() {

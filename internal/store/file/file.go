@@ -66,7 +66,7 @@ func (b *bucket) leave() { <-b.calls }
 // Open makes the folder if need be.
 func Open(dir string) (store.Bucket, error) {
 	b := newBucket(dir)
-	err := os.MkdirAll(b.path(draftsDir), dirMode)
+	err := b.makeDrafts()
 	if err == nil {
 		err = syncDir(filepath.Dir(b.root))
 	}

@@ -100,3 +100,17 @@ func TestAListingOutlastsDeletions(t *testing.T) {
 	}
 	must(t, <-done)
 }
+
+func TestTheDraftsOfARestoredBucketBelongToItsOwner(t *testing.T) {
+	dir, owner := t.TempDir(), os.Geteuid()
+	must(t, os.Mkdir(filepath.Join(dir, "catalog"), dirMode))
+	if owner == 0 && os.Chown(filepath.Join(dir, "catalog"), 1234, 1234) == nil {
+		owner = 1234 // and this process is a command under sudo
+	}
+	_, err := Open(dir)
+	must(t, err)
+	info, err := os.Stat(filepath.Join(dir, draftsDir))
+	if must(t, err); int(info.Sys().(*syscall.Stat_t).Uid) != owner {
+		t.Errorf("they are not user %d's", owner)
+	}
+}

@@ -25,11 +25,13 @@ func (b *bucket) closeToOthers() {
 }
 
 // giveToOwner keeps what a command has written under sudo readable for the nodes.
-func (b *bucket) giveToOwner(name string) error {
+func (b *bucket) giveToOwner(name string) error { return b.giveToOwnerOf(b.witness, name) }
+
+func (b *bucket) giveToOwnerOf(key, name string) error {
 	if os.Geteuid() != 0 {
 		return nil
 	}
-	info, err := os.Stat(b.path(b.witness))
+	info, err := os.Stat(b.path(key))
 	if err != nil {
 		return err
 	}
@@ -54,4 +56,16 @@ func (b *bucket) makeDir(dir string) error {
 		return nil
 	}
 	return err
+}
+
+// makeDrafts gives the folder to the owner of a bucket that was restored without it.
+func (b *bucket) makeDrafts() error {
+	_, missing := os.Stat(b.path(draftsDir))
+	if err := os.MkdirAll(b.path(draftsDir), dirMode); err != nil || missing == nil {
+		return err
+	}
+	if err := b.giveToOwnerOf(format.CatalogPrefix, b.path(draftsDir)); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return nil
 }

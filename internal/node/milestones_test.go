@@ -1,0 +1,80 @@
+package node
+
+import (
+	"context"
+	"strings"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"driftlog/internal/catalog"
+	"driftlog/internal/format"
+	"driftlog/internal/log/chain"
+	"driftlog/internal/log/fold"
+	"driftlog/internal/store"
+	"driftlog/internal/store/driver"
+)
+
+// whileOwning runs a test in virtual time, beside a node that has taken over a lane with some needs.
+func whileOwning(t *testing.T, bucket store.Bucket, needs format.Needs, test func(n *Node)) {
+	ctx, stop := context.WithCancel(t.Context())
+	client := driver.NewDriver(bucket, driver.DriverOptions{})
+	must(t, catalog.New(client, func() catalog.Layout { return catalog.Layout{} }, func() {}).Change(ctx, catalog.Create("payments", format.NewNonce(), 1, nil, func(int) int64 { return 0 })))
+	n := assembleDeafNode(t, bucket)
+	n.listeners.close() // a socket that is waited on would stop virtual time
+	first, err := fold.NewFollower(client, 0).TakeOver(ctx, n.self.ID+1, format.NewNonce())
+	must(t, err)
+	segment := format.Segment{At: first.Next, Nonce: first.Nonce, Needs: needs}
+	must(t, bucket.Put(ctx, format.SlotKey(0, first.Next), [][]byte{segment.Head()}))
+	state, err := fold.NewFollower(client, 0).TakeOver(ctx, n.self.ID, format.NewNonce())
+	must(t, err)
+	var tasks sync.WaitGroup
+	defer tasks.Wait()
+	defer stop()
+	tasks.Go(func() { n.owner.Own(ctx, state) })
+	time.Sleep(2 * time.Second)
+	test(n)
+}
+
+type hangingDeletes struct{ store.Bucket }
+
+func (b hangingDeletes) Delete(ctx context.Context, keys []string) error {
+	if strings.HasPrefix(keys[0], format.MilestonesPrefix) {
+		<-ctx.Done()
+		return ctx.Err()
+	}
+	return b.Bucket.Delete(ctx, keys)
+}
+
+func TestMilestonesKeepUpWhileTheirDeletionHangs(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		whileOwning(t, hangingDeletes{driver.NewMemory()}, nil, func(n *Node) {
+			for range 30 {
+				n.owned.Lane(0).RaiseLeaderEpochs(func(error) {})
+				time.Sleep(1100 * time.Millisecond)
+				state, err := fold.ReadBare(t.Context(), n.store, 0)
+				must(t, err)
+				if newest, err := chain.FindMilestone(t.Context(), n.store, 0)(); newest != state.Next {
+					t.Fatalf("the lane is at %v, and its milestone at %v: %v", state.Next, newest, err)
+				}
+			}
+		})
+	})
+}
+
+func TestALaneDropsItsNeedsOnlyIfAnOperatorHasWaivedThem(t *testing.T) {
+	for _, waived := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			bucket := driver.NewMemory()
+			if !waived {
+				must(t, bucket.Put(t.Context(), format.DependentKey(0), nil))
+			}
+			whileOwning(t, bucket, format.Needs{{Lane: 1, At: format.Position{Epoch: 5}}}, func(n *Node) {
+				if state, err := fold.ReadBare(t.Context(), n.store, 0); err != nil || (len(state.Needs) == 0) != waived {
+					t.Errorf("waived=%v, and the lane needs %v: %v", waived, state.Needs, err)
+				}
+			})
+		})
+	}
+}
