@@ -16,8 +16,11 @@
 The rest took the lane and deleted its event, and the nodes that were cut off served it for 7.6 s more, where 5 s is promised. An owner that was cut off alone kept the promise.
 
 **The fix.** No replica serves events from a log that is over 3 s old. While the store is silent, the same holds for an owner's.
+A lane's last owner is spared both while it is in touch with all its peers, and one of them is ready, since it would hear of a takeover.
+
+**A wrong step.** The first version spared nobody. `TestAnOwnerThatNoLongerNamesItselfDoesNotSayThatThereIsNothingMore` failed, rightly, and is unchanged.
 
 **The tests.** `TestNodesThatAreCutOffServeNoEventThatTheRestHaveDeleted` and `TestAReplicaThatTheStoreDoesNotAnswerGivesNoEventThatMayBeDeleted` fail without it. `TestAReleaseGivesNoEventThatTheAdoptingLaneHasDeleted` had pinned the old rule, and now asks the same of every topic.
 
-**The cost.** Reads stop 3 s into an outage of the store, where they went on from memory for up to 17 s. They were never promised then.
-Sparing an outage in which all peers are in touch was considered. But a node that has just started, and that none of them has met, can take a lane too.
+**The cost.** Reads stop 3 s into an outage of the store, or at owners after 10 s if no node is missing, where they went on from memory for up to 17 s. They were never promised then.
+A node that starts during such an outage, has the store, and reaches none of the others could still take a lane unheard. It would have to start, take over and delete within 5 s to break the promise. That was not tried.

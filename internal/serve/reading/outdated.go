@@ -15,7 +15,7 @@ import (
 // A committed event never changes, but it can be deleted: by DeleteRecords, by retention, with its topic, or by a tombstone.
 // A node that has been paused or cut off may not have heard. So events are served only from a log that is known to have been
 // current since the node last woke and, if the topic is compacted, more recently than a tombstone could have been cleaned.
-// While the store is silent that proof may be only a few seconds old, since others may have taken the lane without a word.
+// While the store is silent that proof may be only a few seconds old, if others could have taken the lane without a word.
 // A log that is in use has that proof anyway, from its commits or its feed.
 
 // limitAges sets each read's [lane.Read.MaxAge].
@@ -24,7 +24,7 @@ func (rt *Router) limitAges(reads []lane.Read, now, wokeAt time.Time) {
 	if !wokeAt.IsZero() {
 		limit = max(now.Sub(wokeAt), time.Nanosecond)
 	}
-	if rt.View().Fitness.Silent {
+	if view := rt.View(); view.Fitness.Silent && !replica.HearsOfTakeovers(view) {
 		limit = min(limit, replica.DeletionAge)
 	}
 	for i := range reads {

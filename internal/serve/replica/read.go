@@ -32,10 +32,11 @@ func (s *Set) Read(id format.LaneID, reads []lane.Read, maxBytes int, atLeastOne
 	}
 	var stands standing
 	var age, proved, outdated time.Duration
-	unfinished := r == nil || !r.reachedEnd.Load()
+	unsure := true
 	if r != nil {
 		stands, age = r.stand(now, s.shell.View())
 		proved, outdated = r.provedAge(now), r.outdatedBy(now)
+		unsure = !r.reachedEnd.Load() || r.mayLackDeletions(now, s.shell.View())
 	}
 	if !stands.serves && !owned {
 		for i := range reads {
@@ -55,7 +56,7 @@ func (s *Set) Read(id format.LaneID, reads []lane.Read, maxBytes int, atLeastOne
 		}
 		settle(read, proved, age, stands.stuck)
 		live = live || !read.Cold()
-		bytes -= withholdOutdated(read, outdated, unfinished, stands.stuck)
+		bytes -= withholdOutdated(read, outdated, unsure, stands.stuck)
 	}
 	if live && !r.hasReaders(now) {
 		defer r.driver.Ask() // for bodies
@@ -69,10 +70,15 @@ func (s *Set) Read(id format.LaneID, reads []lane.Read, maxBytes int, atLeastOne
 	return bytes
 }
 
-// withholdOutdated takes back the events of a log that is unfinished, or older than the read allows, and returns their size. The read is then Loading.
-// No read allows more than DeletionAge. It is refused if the store is not mending that.
-func withholdOutdated(read *lane.Read, age time.Duration, unfinished, stuck bool) (bytes int) {
-	tooOld := unfinished || age > DeletionAge || read.HasMaxAge() && age > max(MaxAge, read.MaxAge)
+// mayLackDeletions reports whether the log may have events that were deleted more than DeletionAge ago.
+func (r *Replica) mayLackDeletions(now time.Duration, view *routing.View) bool {
+	return r.outdatedBy(now) > DeletionAge && !r.isOwnAndLast(view)
+}
+
+// withholdOutdated takes back the events of a log that is unsure of what has been deleted, or older than the read allows, and returns their size.
+// The read is then Loading, or is refused if the store is not mending that.
+func withholdOutdated(read *lane.Read, age time.Duration, unsure, stuck bool) (bytes int) {
+	tooOld := unsure || read.HasMaxAge() && age > max(MaxAge, read.MaxAge)
 	if !tooOld || read.Err != nil || read.Offset >= read.Limit() {
 		return 0
 	}
@@ -124,12 +130,13 @@ func (s *Set) ReadUnowned(read *lane.Read, first format.LaneID, maxBytes int, at
 func (s *Set) ReadTraced(read *lane.Read, from format.LaneID, maxBytes int, atLeastOne bool) {
 	now, view := s.shell.Now(), s.shell.View()
 	var oldest, oldestProved, outdated time.Duration
-	var stuck bool
+	var stuck, unsure bool
 	var unfinishedLanes []format.LaneID
 	trail := func(id format.LaneID) (fold.Trail, bool) {
 		r := s.use(id)
 		stands, age := r.stand(now, view)
 		oldest, oldestProved, stuck = max(oldest, age), max(oldestProved, r.provedAge(now)), stuck || stands.stuck && !stands.current
+		unsure = unsure || r.mayLackDeletions(now, view)
 		if outdated = max(outdated, r.outdatedBy(now)); !r.reachedEnd.Load() {
 			unfinishedLanes = append(unfinishedLanes, id)
 		}
@@ -152,7 +159,7 @@ func (s *Set) ReadTraced(read *lane.Read, from format.LaneID, maxBytes int, atLe
 		}
 	}
 	settle(read, oldestProved, oldest, stuck)
-	withholdOutdated(read, outdated, slices.Contains(unfinishedLanes, p.Lane), stuck)
+	withholdOutdated(read, outdated, unsure || slices.Contains(unfinishedLanes, p.Lane), stuck)
 }
 
 // Overtake settles the reads that were out of range only for being just ahead of the log, as one is that has come from another

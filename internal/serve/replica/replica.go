@@ -2,6 +2,7 @@ package replica
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -52,6 +53,8 @@ type Replica struct {
 	recentAt time.Duration
 	// reachedEnd says that the log has once had all of its lane, or an owner's state. Until then it may lack deletions of any age.
 	reachedEnd atomic.Bool
+	// ownEpoch is the last that this node owned, if the log has all that it committed then.
+	ownEpoch atomic.Pointer[format.Epoch]
 	// A question that was given a ticket may be answered once that, or a later one, is confirmed.
 	ticket, confirmed int64
 	feed              feeding
@@ -88,6 +91,7 @@ func newReplica(s *Set, id format.LaneID) *Replica {
 // forget is for a log that is empty. The lock is held.
 func (r *Replica) forget() {
 	r.reachedEnd.Store(false)
+	r.ownEpoch.Store(nil)
 	r.provedAt, r.asOf, r.recentAt, r.confirmed = timing.LongAgo, timing.LongAgo, timing.LongAgo, 0
 	r.feed = feeding{since: timing.LongAgo, epoch: format.NoEpoch, echoed: timing.LongAgo, heard: timing.LongAgo, asOf: timing.LongAgo, unanswered: lane.Never}
 }
@@ -112,11 +116,23 @@ func (r *Replica) provedAge(now time.Duration) time.Duration {
 	return now - r.provedAt
 }
 
+// HearsOfTakeovers reports whether a node would be told that another had taken its lane, even if the store is silent.
+func HearsOfTakeovers(view *routing.View) bool {
+	return len(view.Unreachable) == 0 &&
+		slices.ContainsFunc(view.Nodes, func(n *format.Statement) bool { return n.ID != view.Self.ID && n.Condition == format.Ready })
+}
+
 // outdatedBy is for how long events may have been deleted that the log still has. It must be taken before the log is read.
 func (r *Replica) outdatedBy(now time.Duration) time.Duration {
 	r.mu.RLock()
 	defer r.mu.RUnlock()
 	return now - max(r.asOf, r.recentAt)
+}
+
+// isOwnAndLast reports whether the log ends with this node's own epoch, and nobody has had the lane since.
+func (r *Replica) isOwnAndLast(view *routing.View) bool {
+	own := r.ownEpoch.Load()
+	return own != nil && *own >= view.Lane(r.Lane).Epoch && HearsOfTakeovers(view)
 }
 
 // A standing is what a replica can do for readers at some moment.
@@ -210,6 +226,7 @@ func (r *Replica) offer(state *fold.State) {
 	}
 	if self := r.set.shell.View().Self; self != nil && state.Owner == self.ID { // a standby's may be far behind
 		r.reachedEnd.Store(true)
+		r.ownEpoch.Store(new(state.Next.Epoch))
 	}
 }
 
