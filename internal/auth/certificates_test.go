@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"crypto/tls"
 	"crypto/x509"
+	"encoding/asn1"
+	"encoding/pem"
 	"io"
 	"net"
 	"os"
@@ -121,6 +123,24 @@ func TestAFileThatIsCutShortAfterItsFirstCertificateIsRefused(t *testing.T) {
 	os.WriteFile(file, slices.Concat(first, slices.Concat(lineLost...)), 0o600)
 	if _, err := (CertificateFiles{file, node.File, ca.File}).load(); err == nil {
 		t.Error("a certificate that has lost a line is taken")
+	}
+}
+
+func TestAChainWithACertificateThatOnlyOtherLibrariesReadIsTaken(t *testing.T) {
+	ca, _ := localca.New(t.TempDir())
+	node, _ := ca.Issue("node")
+	first, _ := os.ReadFile(node.File)
+	second, _ := os.ReadFile(ca.File)
+	block, _ := pem.Decode(second)
+	p256, _ := asn1.Marshal(asn1.ObjectIdentifier{1, 2, 840, 10045, 3, 1, 7})
+	otherCurve, _ := asn1.Marshal(asn1.ObjectIdentifier{1, 2, 840, 10045, 3, 1, 4})
+	block.Bytes = bytes.Replace(block.Bytes, p256, otherCurve, 1)
+	if _, err := x509.ParseCertificate(block.Bytes); err == nil {
+		t.Fatal("package x509 reads it")
+	}
+	os.WriteFile(node.File, slices.Concat(first, pem.EncodeToMemory(block)), 0o600)
+	if _, err := (CertificateFiles{Cert: node.File, Key: node.File}).load(); err != nil {
+		t.Error(err)
 	}
 }
 

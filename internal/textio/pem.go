@@ -16,15 +16,32 @@ import (
 // blockStart also finds the first line of a block, cut short at the file's end.
 var blockStart = regexp.MustCompile(`(?m)^(-----BEGIN|(-{1,5}|-----B|-----BE|-----BEG|-----BEGI)\z)`)
 
-// An outline is the structure of any certificate. A system's bundle may have sound ones that package x509 refuses.
+// An outline is the structure of any certificate. Package x509 refuses some that clients take, as for a negative serial number or a Brainpool key.
 type outline struct {
 	Signed struct {
-		Version                                           int `asn1:"optional,explicit,tag:0"`
-		Serial, Algorithm, Issuer, Validity, Subject, Key asn1.RawValue
+		Version   int `asn1:"optional,explicit,tag:0"`
+		Serial    asn1.RawValue
+		Algorithm pkix.AlgorithmIdentifier
+		Issuer    []partsSET
+		Validity  struct{ NotBefore, NotAfter asn1.RawValue }
+		Subject   []partsSET
+		Key       struct {
+			Algorithm pkix.AlgorithmIdentifier
+			Bits      asn1.BitString
+		}
+		IssuerID   asn1.BitString `asn1:"optional,tag:1"`
+		SubjectID  asn1.BitString `asn1:"optional,tag:2"`
+		Extensions []pair         `asn1:"optional,explicit,tag:3"`
 	}
 	Algorithm pkix.AlgorithmIdentifier
 	Signature asn1.BitString
 }
+
+// A pair is a part of a name, or the start of an extension.
+type pair struct{ Type, Value asn1.RawValue }
+
+// The name of this type tells package asn1 that it is a set.
+type partsSET []pair
 
 // ReadPEM refuses a file with a block that is cut short or damaged. Packages tls and x509 would skip that, and use the rest.
 func ReadPEM(file string) ([]byte, error) {
@@ -64,17 +81,22 @@ func LoadKeyPair(certFile, keyFile string) (tls.Certificate, error) {
 
 // checkChain checks each signature whose issuer is in the chain. Package tls reads only the first certificate.
 func checkChain(encoded [][]byte) error {
-	chain, err := x509.ParseCertificates(slices.Concat(encoded...))
-	for i, c := range chain {
+	var chain []*x509.Certificate
+	for _, der := range encoded {
+		if c, err := x509.ParseCertificate(der); err == nil {
+			chain = append(chain, c)
+		}
+	}
+	for _, c := range chain {
 		issuers := slices.DeleteFunc(slices.Clone(chain), func(issuer *x509.Certificate) bool {
 			return !issuer.IsCA || !bytes.Equal(issuer.RawSubject, c.RawIssuer) ||
 				len(c.AuthorityKeyId) > 0 && !bytes.Equal(issuer.SubjectKeyId, c.AuthorityKeyId)
 		})
 		if len(issuers) > 0 && !slices.ContainsFunc(issuers, func(issuer *x509.Certificate) bool { return mayHaveSigned(issuer, c) }) {
-			return fmt.Errorf("the signature of certificate %d does not fit its issuer's key", i+1)
+			return fmt.Errorf("the signature of %q does not fit its issuer's key", c.Subject)
 		}
 	}
-	return err
+	return nil
 }
 
 func mayHaveSigned(issuer, c *x509.Certificate) bool {

@@ -18,7 +18,10 @@ It checks each certificate's length, since an independent review found that one 
 
 An independent test of that fix doubled a line, swapped two, and joined files that each began with a byte order mark. The node took each file, and its clients could not connect.
 
-`ReadPEM` now drops such marks, and checks each certificate's outline and that nothing follows it. A chain is parsed whole, and each signature is checked whose issuer is in the file.
+`ReadPEM` now drops such marks, and checks each certificate's outline and that nothing follows it. In a chain, each signature is checked whose issuer is in the file.
 `TestAChainWhoseSecondCertificateIsGarbledIsRefused` tries every line, and failed at each. `TestCertificatesMayBeginWithAByteOrderMark` has the joined files.
 
 Two lines that are swapped within the signature of a chain's last certificate, or within a CA's key, leave a well-formed certificate. Only its issuer could show that, and a node does not have it.
+
+**A wrong step.** The first version refused a chain that package x509 could not parse. An independent test showed that a node then did not start with a CA that has a negative serial number or a Brainpool key.
+Such a certificate is now held only to the outline, which is fuller for that (`TestAChainWithACertificateThatOnlyOtherLibrariesReadIsTaken`).

@@ -156,3 +156,21 @@ func TestANodeThatHasLostTheStoreAndItsPeersLeadsItsClientsAwayAndThenTakesNoLog
 		})
 	}
 }
+
+// Java's transactional producer asks for no Metadata until it has a coordinator.
+func TestANodeThatHasLostTheStoreAndItsPeersNamesThemAsCoordinatorsInTurn(t *testing.T) {
+	inVirtualTime(t, Config{}, func(t *testing.T, s *testServer) {
+		s.fake.change(func() { s.fake.idle = []wire.Broker{{ID: 3}, {ID: 4}} })
+		time.Sleep(time.Second)
+		s.fake.change(func() { s.fake.idle, s.fake.storeless = nil, true })
+		s.fake.inDoubt.Store(true)
+		c, named := s.dialAs("apache-kafka-java", "4.4.0"), map[int32]bool{}
+		for range 10 {
+			time.Sleep(700 * time.Millisecond)
+			named[ask[*kmsg.FindCoordinatorResponse](c, &kmsg.FindCoordinatorRequest{Version: 3, CoordinatorKey: "till", CoordinatorType: transactionCoordinator}).NodeID] = true
+		}
+		if len(named) != 2 || !named[3] || !named[4] {
+			t.Errorf("it names %v", named)
+		}
+	})
+}

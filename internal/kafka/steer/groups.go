@@ -25,6 +25,9 @@ func (c *directConn) someNodeRefuses() bool {
 }
 
 func (c *directConn) Coordinator(r compat.Request, named wire.Broker, key string, isGroup bool, now instant) (wire.Broker, bool) {
+	if lost := c.snapshot().elsewhere; len(lost) > 0 && c.Cluster.InDoubt() { // see marooned.go
+		return lost[int(now/time.Second)%len(lost)], true
+	}
 	if !isGroup && r.HasOneLeader() { // one connection then shows which of its batches were sent after an abort
 		return c.oneLeader(c.mapFor(r).client), true
 	}

@@ -11,6 +11,7 @@ import (
 // A node that has lost the store and some of its peers is marooned. Those peers may all be well, and it cannot find out.
 // A client keeps only the brokers of its last Metadata, and prefers a connection that it has. So such a node goes on
 // listing the peers, for as long as it lacks the store, and hangs up after each reply to Metadata. The client then asks another.
+// One that only looks for its coordinator is sent to those peers in turn, since any node serves any group or transaction.
 // It waits until it is in doubt, and so serves nobody. Before that it may be the last node alive, with a store that only stumbles or takes no puts.
 
 // If fewer than half of the nodes are missing, it is more often an outage in which some have frozen. A client that is told of those
