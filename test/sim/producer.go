@@ -12,6 +12,7 @@ import (
 	"driftlog/internal/format"
 	"driftlog/internal/log/lane"
 	"driftlog/internal/serve/forward"
+	"driftlog/test/known"
 )
 
 const (
@@ -389,7 +390,7 @@ func (r *request) Done() {
 	switch {
 	case b.stored() && b.denials == b.tries:
 		n.failf("false denial: %v says that %v is not stored, but it is at offset %d", n, b, b.offset)
-	case (r.Err == lane.ErrNotOwner || r.Err == lane.ErrExpired) && spared && !r.outlived():
+	case (r.Err == lane.ErrNotOwner || r.Err == lane.ErrExpired) && spared && !r.outlived() && !r.heldFromArrival():
 		n.failf("needless error: %v refuses %v, although only another node has failed", n, b)
 	case r.InDoubt && b.producer.plain && n.scenario.planned:
 		n.failf("needless doubt: %v does not say whether %v is stored, although nothing has failed", n, b)
@@ -410,9 +411,18 @@ func (r *request) Done() {
 	})
 }
 
+const heldFor = 3 * time.Second
+
+// heldFromArrival holds for that known bug: the batch had waited for a second when the other node failed, and has been held for its whole time.
+func (r *request) heldFromArrival() bool {
+	_, open := known.Find("held-from-arrival")
+	n := r.connection.node
+	failedAt := n.sparedUntil - readableBound
+	return open && r.Err == lane.ErrNotOwner && failedAt-r.arrivedAt >= time.Second && n.now-r.arrivedAt >= heldFor
+}
+
 // outlived holds for a late copy of a batch that is acknowledged, which nobody waits for and the node has held for as long as it promises.
 func (r *request) outlived() bool {
-	const heldFor = 3 * time.Second
 	p := r.batch.producer
 	return r.connection.closed && !slices.Contains(p.unacked, r.batch) && p.now-r.arrivedAt >= heldFor
 }
