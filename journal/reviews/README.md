@@ -62,4 +62,5 @@
 | [the-split-front](the-split-front.md) | Whether the split front behaves as before, and the raise with no node running |
 | [changed-fault-tests](changed-fault-tests.md) | Whether the changed fault tests are as strict, and how near they come to failing by chance |
 | [held-lookups](held-lookups.md) | The excuse for held lookups, swept spills, the second race, and a start while deletes fail |
+| [second-fixes-after-5b3c11be](second-fixes-after-5b3c11be.md) | Independent tests of 96afc5a7 and of the fixes after it, what those cost, and the leads that are left |
 | [first-fixes-after-5b3c11be](first-fixes-after-5b3c11be.md) | Independent tests of 5b3c11be and of the first fixes after it, what those cost, and the leads that are left |
