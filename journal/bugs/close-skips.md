@@ -14,8 +14,7 @@ A node cannot tell that commit from a true one, but it decides what is in the qu
 - A reply that has events has no markers, and under `read_committed` no aborted batches. A fetch that finds only those reads on. This is [shared with kafka-go](kafka-go-reads-aborted.md).
 - The marker that ends a partition is held until the consumer's group has committed all the events before it. The queue then has none of them.
   A fetch names no group, so the node asks every shard for groups that have a member with this host and `client.id` which subscribes to the topic. With none, the marker goes out at once.
-- Meanwhile, replies say that the partition ends where the consumer stands.
-- A consumer that does not commit gets the marker after a time.
+- A consumer that does not commit gets the marker after a time. It is made for the occasion, since the client heeds only its offset.
 
 ## What was tried
 
@@ -23,7 +22,8 @@ A node cannot tell that commit from a true one, but it decides what is in the qu
 |---|---|
 | An empty batch for each marker. | By the source, only a marker moves `position()` past itself. Lag would stay at 1, and Quix Streams would never finish restoring a changelog. Not built. |
 | Tag commits that come of markers, through the leader epoch, and ignore one at a close. | The marker overwrites the true position, so a consumer that had read everything would read it again. Not built. |
-| Tell of the early end only after 7 s, so that a consumer which keeps up sees one PARTITION_EOF. | Built. Quix Streams handles none of its topics until each is at its high watermark, by its source, so it would pause at every marker. |
+| While the marker is held, say that the partition ends where the consumer stands. | Built, and undone. An independent test showed that PARTITION_EOF then came twice, so a program that counted those stopped after 1,597 of 3,005 events. A late end is better than a wrong one. Since nothing now hides the wait, its limit went from 5 minutes to 30 s. |
+| Keep a connection's skips by partition alone. | Built. The same test crashed a node with a Fetch that named a partition three times. Each read now has its own (`TestAFetchOfLibrdkafkasMayNameAPartitionSeveralTimes`). |
 | Hold for 5 minutes if the group has any commit. | Built. Quix Streams subscribes to its changelogs, never commits in them, and waits for its position. All three of its tests timed out. Only commits in the same topic count now. |
 
 ## The tests
@@ -32,8 +32,11 @@ A node cannot tell that commit from a true one, but it decides what is in the qu
 
 ## The cost
 
-Lag falls to zero one commit later, and a member may get PARTITION_EOF twice: before the marker and after it. Any librdkafka reader may reach the end one fetch later.
-A member that waits for `position()` to reach a listed end before it commits waits 8 s, or 5 minutes if its group has commits in that topic. So Quix Streams takes up to 8 s longer to restore its state.
+A member reaches the end, and its lag falls to zero, one commit later. Any librdkafka reader may reach it one fetch later.
+A member that waits for the end before it commits waits 8 s, or 30 s if its group has commits in that topic. So Quix Streams takes up to 8 s longer to restore its state.
+A reader with the host and `client.id` of a member that is behind waits for that member. These waits are listed as `end-behind-a-commit`.
+A member that closes while the marker is held commits the marker's offset, and so can meet [commit-at-a-deleted-marker](commit-at-a-deleted-marker.md), which it could not before.
+The fix stays, since the old loss took only a close, and that one takes a group which stays away until the marker is deleted.
 A connection that has a marker held asks all 64 shards once a minute, and its group's shard twice a second. They answer from memory.
 
 ## What is left

@@ -7,11 +7,14 @@ import (
 	"testing"
 	"time"
 
+	"github.com/twmb/franz-go/pkg/kadm"
+	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kgo"
 	"github.com/twmb/franz-go/pkg/kmsg"
 	"github.com/twmb/franz-go/pkg/kversion"
 
 	"driftlog/internal/batch"
+	"driftlog/test/known"
 	"driftlog/test/virtual"
 )
 
@@ -41,20 +44,27 @@ func startLibrdkafka(t *testing.T, c *virtual.Cluster, options ...kgo.Opt) *scri
 	return startReader(t, c, 3, 11, append(options, kgo.SoftwareNameAndVersion("librdkafka", "2.16.1"))...)
 }
 
-// fetch returns the offsets of the batches that it gets, and the stable offset.
-func (r *scriptedReader) fetch(offset int64) (offsets []int64, stable int64) {
-	var reply kmsg.FetchResponseTopicPartition
+// ask names the partition once for each offset, and returns the first final answer to the first.
+func (r *scriptedReader) ask(offsets ...int64) (reply kmsg.FetchResponseTopicPartition) {
 	r.cluster.Await("a fetch", func() bool {
 		req, wanted := kmsg.NewPtrFetchRequest(), kmsg.NewFetchRequestTopicPartition()
-		wanted.FetchOffset, wanted.PartitionMaxBytes = offset, r.maxBytes
-		req.IsolationLevel, req.MinBytes, req.MaxWaitMillis = 1, 1, 500
-		req.Topics = []kmsg.FetchRequestTopic{{Topic: "payments", Partitions: []kmsg.FetchRequestTopicPartition{wanted}}}
+		req.IsolationLevel, req.MinBytes, req.MaxWaitMillis, req.Topics = 1, 1, 500, []kmsg.FetchRequestTopic{{Topic: "payments"}}
+		for _, offset := range offsets {
+			wanted.FetchOffset, wanted.PartitionMaxBytes = offset, r.maxBytes
+			req.Topics[0].Partitions = append(req.Topics[0].Partitions, wanted)
+		}
 		resp, err := req.RequestWith(r.t.Context(), r.SeedBrokers()[0])
 		if err == nil {
 			reply = resp.Topics[0].Partitions[0]
 		}
-		return err == nil && reply.ErrorCode == 0
+		return err == nil && !kerr.IsRetriable(kerr.ErrorForCode(reply.ErrorCode))
 	})
+	return reply
+}
+
+// fetch returns the offsets of the batches that it gets, and the stable offset.
+func (r *scriptedReader) fetch(offset int64) (offsets []int64, stable int64) {
+	reply := r.ask(offset)
 	for data := reply.RecordBatches; len(data) > 0; data = data[len(batch.First(data)):] {
 		offsets = append(offsets, batch.First(data).BaseOffset())
 	}
@@ -100,9 +110,11 @@ func TestLibrdkafkaGetsTheLastMarkerOnlyOnceItHasCommittedEveryEvent(t *testing.
 	virtual.Run(t, func(t *testing.T, c *virtual.Cluster) {
 		r := startMember(t, c, "payments")
 		r.want(0, 5*time.Second, 8, 0, 4)
-		r.want(5, 5*time.Second, 5)
-		r.commit(1)
-		r.want(5, 2*time.Minute, 5)
+		r.want(5, 5*time.Second, 8)
+		for commit := range int64(5) {
+			r.commit(commit)
+			r.want(5, 25*time.Second, 8)
+		}
 		r.commit(5)
 		r.want(5, 5*time.Second, 8, 7)
 		r.want(8, time.Second, 8)
@@ -112,12 +124,51 @@ func TestLibrdkafkaGetsTheLastMarkerOnlyOnceItHasCommittedEveryEvent(t *testing.
 func TestLibrdkafkaThatNeverCommitsGetsTheLastMarkerInTheEnd(t *testing.T) {
 	virtual.Run(t, func(t *testing.T, c *virtual.Cluster) {
 		r := startMember(t, c, "payments")
-		r.want(5, 7*time.Second, 5)
+		r.want(5, 7*time.Second, 8)
 		r.want(5, 5*time.Second, 8, 7)
 	})
 }
 
-// Quix Streams assigns itself a changelog, and waits until its position is at the end.
+func TestAFetchOfLibrdkafkasMayNameAPartitionSeveralTimes(t *testing.T) {
+	virtual.Run(t, func(t *testing.T, c *virtual.Cluster) {
+		r := startLibrdkafka(t, c)
+		for _, offsets := range [][]int64{{5, 5}, {0, 7, 8}, {5, 0, 5}, {7, 1, 5, 8}, {0, 7, 8}} {
+			r.ask(offsets...)
+			r.want(0, 10*time.Second, 8, 0, 4, 7)
+		}
+	})
+}
+
+// That is the commit of a member that was closed while the marker was held, and of any client that commits by events.
+func TestAReaderThatHasMissedNoEventIsNotOutOfRange(t *testing.T) {
+	virtual.Run(t, func(t *testing.T, c *virtual.Cluster) {
+		r, admin := startLibrdkafka(t, c), c.Client().Admin()
+		c.Await("the deletion", func() bool {
+			deleted, err := admin.DeleteRecords(t.Context(), kadm.Offsets{"payments": {0: {Topic: "payments", At: 8}}})
+			return err == nil && deleted.Error() == nil
+		})
+		time.Sleep(5 * time.Second)
+		if err := kerr.ErrorForCode(r.ask(7).ErrorCode); err == kerr.OffsetOutOfRange {
+			known.Shows(t, "commit-at-a-deleted-marker", "a fetch at the marker gets %v", err)
+		} else if err != nil {
+			t.Fatal(err)
+		}
+	})
+}
+
+func TestAReaderInNoGroupDoesNotWaitForAMemberOnItsHost(t *testing.T) {
+	virtual.Run(t, func(t *testing.T, c *virtual.Cluster) {
+		r := startMember(t, c, "payments") // whose script now stands for another consumer with the same client.id
+		r.commit(1)
+		for range 10 {
+			if got, _ := r.fetch(5); got != nil {
+				return
+			}
+		}
+		known.Shows(t, "end-behind-a-commit", "it has no marker after ten fetches")
+	})
+}
+
 func TestLibrdkafkaGetsTheLastMarkerOfATopicThatItHasNotSubscribedTo(t *testing.T) {
 	virtual.Run(t, func(t *testing.T, c *virtual.Cluster) {
 		r := startLibrdkafka(t, c, kgo.ConsumerGroup("readers"), kgo.ConsumeTopics("input"))

@@ -82,6 +82,7 @@ type fetchPartition struct {
 
 	// The outcome of the fetch at hand.
 	read      *lane.Read
+	skip      *compat.Skip
 	code      int16
 	hint      wire.LeaderHint
 	preferred preferredReplica
@@ -136,7 +137,7 @@ func (f *fetch) run() {
 	}
 	f.encodeReply(code, session, incremental)
 	for _, p := range f.partitions {
-		p.read, p.code, p.hint, p.preferred = nil, 0, wire.LeaderHint{}, preferredReplica{}
+		p.read, p.skip, p.code, p.hint, p.preferred = nil, nil, 0, wire.LeaderHint{}, preferredReplica{}
 	}
 	f.client.End(f.server.now())
 	f.recycle()

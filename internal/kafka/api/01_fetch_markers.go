@@ -32,11 +32,21 @@ type progressAnswer struct {
 	silent     []format.Shard
 }
 
-func (f *fetch) resumeSkips() {
-	if f.client.HidesMarkers() {
-		for i := range f.reads {
-			f.client.Resume(&f.reads[i])
+// screened yields the partitions that are read for a client which gets no markers.
+func (f *fetch) screened(yield func(*fetchPartition) bool) {
+	if !f.client.HidesMarkers() {
+		return
+	}
+	for _, p := range f.partitions {
+		if p.read != nil && !yield(p) {
+			return
 		}
+	}
+}
+
+func (f *fetch) resumeSkips() {
+	for p := range f.screened {
+		p.skip = f.client.Resume(p.read)
 	}
 }
 
@@ -52,8 +62,9 @@ func (f *fetch) skipHidden() (moved bool) {
 	default:
 	}
 	f.client.InNoGroup = w.isCurrent(now) && len(w.shards) == 0
-	for i := range f.reads {
-		moved = f.client.Skip(&f.reads[i], now) || moved
+	for p := range f.screened {
+		skip, again := f.client.Skip(p.read, p.skip, now)
+		p.skip, moved = skip, moved || again
 	}
 	if w.coming == nil && (w.askedAt == 0 || now-w.askedAt >= progressInterval) {
 		f.askForProgress(now)
@@ -112,10 +123,7 @@ func (f *fetch) noteProgress(answer progressAnswer, now instant) {
 }
 
 func (f *fetch) screen() {
-	if f.client.HidesMarkers() {
-		now := f.server.now()
-		for i := range f.reads {
-			f.client.Screen(&f.reads[i], now)
-		}
+	for p := range f.screened {
+		f.client.Screen(p.read, p.skip)
 	}
 }

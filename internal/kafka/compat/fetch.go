@@ -22,7 +22,7 @@ type consumerState struct {
 	// backlogs are the partitions on which it is behind, for [Fetch.AllowForBacklogs].
 	backlogs []format.Partition
 	// skips are for [Fetch.Skip]. Anyone may read skipCount.
-	skips     map[format.Partition]*skip
+	skips     map[format.Partition]*Skip
 	skipCount atomic.Int32
 }
 

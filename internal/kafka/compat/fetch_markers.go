@@ -10,35 +10,31 @@ import (
 )
 
 // Two clients mishandle markers, so their replies have neither those nor aborted batches. kafka-go would deliver both as events.
-// librdkafka's close() drops the events in its queue, and commits the offset of any marker behind them. It needs a partition's
-// last marker all the same, to reach the end. It gets that once its group's commit shows that no event is left in its queue.
+// librdkafka's close() drops the events in its queue, and commits the offset of any marker behind them. It needs a marker at the
+// partition's last offset all the same, to reach the end. It gets one once its group's commit shows that no event is left in its queue.
 
 const (
-	// A consumer may never commit, and wait for its position to reach the end. If its group has no commit in the topic, or cannot be asked, it gets the marker
-	// after firstCommitPatience, which outlasts auto.commit.interval.ms. Otherwise the commits must stand still for commitPatience, which is max.poll.interval.ms.
-	firstCommitPatience, commitPatience = 8 * time.Second, 5 * time.Minute
+	// A consumer may wait for the end before it commits. If its group has no commit in the topic, or cannot be asked, it gets the
+	// marker after firstCommitPatience, which outlasts auto.commit.interval.ms. Otherwise the commits must stand still for commitPatience.
+	firstCommitPatience, commitPatience = 8 * time.Second, 30 * time.Second
 
 	skipBytes = 192
 	// kafkaGoFetchVersion is that of its Reader and its Conn. Its Client sends the next.
 	kafkaGoFetchVersion = 10
 )
 
-// A skip is offsets that have nothing for a client. It goes on asking for from, and is served from to.
-type skip struct {
+// A Skip is offsets that have nothing for a client. It goes on asking for from, and is served from to.
+// from never changes, so the reads of a fetch that names a partition twice can share one.
+type Skip struct {
 	from, to  int64
 	committed bool
-	// last is where the last batch among them begins, and isMarker says what that is.
-	last     int64
-	isMarker bool
-	// held says that the skip has reached the partition's end, and waiting that the groups have been asked since, in vain.
-	held, waiting bool
+	// followsEvents says that this connection has brought the events up to from.
+	followsEvents bool
+	// held says that it has reached the partition's end, and cleared that the client has handled all the events before it.
+	held, cleared bool
 	// movedAt is when it was first held, or when mark last changed.
 	movedAt instant
 	mark    int64
-	// cleared says that the client has handled all the events before from.
-	cleared bool
-	// shown says that the client is to get such batches, from last on.
-	shown bool
 }
 
 // isKafkaGo goes by its greeting, which aiokafka shares, and by what no other client puts into a Fetch.
@@ -49,63 +45,60 @@ func (f *Fetch) isKafkaGo() bool {
 // HidesMarkers reports whether the fetch's reads have to go through Resume, Skip and Screen.
 func (f *Fetch) HidesMarkers() bool { return f.hidesMarkers }
 
-// Resume moves a read that is about to begin past what earlier fetches have skipped.
-func (f *Fetch) Resume(r *lane.Read) {
-	switch s := f.skips[r.Partition]; {
-	case s == nil:
-	case s.from != r.Offset || s.committed != r.Committed:
+// Resume moves a read that is about to begin past what earlier fetches have skipped. It returns nil if that is nothing.
+func (f *Fetch) Resume(r *lane.Read) *Skip {
+	s := f.skips[r.Partition]
+	if s == nil || s.from != r.Offset || s.committed != r.Committed {
 		delete(f.skips, r.Partition)
-	case s.shown:
-		r.Offset = s.last
-	default:
-		r.Offset = s.to
+		return nil
 	}
+	r.Offset = s.to
+	return s
 }
 
-// Skip reports true if a read has nothing for the client, and should be made again at the offset that it has been given.
-func (f *Fetch) Skip(r *lane.Read, now instant) (again bool) {
-	s := f.skips[r.Partition]
-	switch {
-	case r.Err != nil:
-		return false
-	case r.Bytes == 0:
-		return s != nil && !s.shown && f.Gets(HeldMarkers) && s.rewind(r, f.InNoGroup, now)
+// Skip takes a read and its skip so far, which may be nil. again says that the read had nothing for the client, and has been given another offset.
+func (f *Fetch) Skip(r *lane.Read, s *Skip, now instant) (_ *Skip, again bool) {
+	if r.Err != nil {
+		return s, false
 	}
-	var last batch.Batch
-	var hasMarker bool
-	for b, hidden := range hiddenIn(r) {
-		if last, hasMarker = b, hasMarker || b.Control(); !hidden {
-			return false
+	if r.Bytes == 0 {
+		if f.Gets(HeldMarkers) && s.reachesEnd(r) && s.mayEnd(f.InNoGroup, now) {
+			marker := batch.Marker(0, 0, true, -1) // the client heeds only its offset, and the stored one may have expired
+			marker.Place(s.to-1, NoLeaderEpoch)
+			r.Batches, r.Bytes = append(r.Batches, marker), len(marker)
+		}
+		return s, false
+	}
+	for _, hidden := range hiddenIn(r) {
+		if !hidden {
+			return s, false
 		}
 	}
 	if s == nil {
-		s = f.beginSkip(r)
+		s = f.beginSkip(r, r.Offset)
 	}
-	if s.shown = s.cleared || s.shown && !hasMarker; s.shown {
-		s.last = r.Offset
-		return false
-	}
-	s.to, s.last, s.isMarker = last.NextOffset(), max(last.BaseOffset(), r.Offset), last.Control()
+	s.to = NextOffset(r)
 	clear(r.Batches)
 	r.Offset, r.Batches, r.Bytes, r.Aborts = s.to, r.Batches[:0], 0, nil
-	return true
+	return s, true
 }
 
-func (f *Fetch) beginSkip(r *lane.Read) *skip {
+func (f *Fetch) beginSkip(r *lane.Read, from int64) *Skip {
 	if f.skips == nil {
-		f.skips = map[format.Partition]*skip{}
+		f.skips = map[format.Partition]*Skip{}
 	}
-	s := &skip{from: r.Offset, committed: r.Committed}
+	s := &Skip{from: from, to: from, committed: r.Committed}
 	f.skips[r.Partition] = s
 	f.skipCount.Store(int32(len(f.skips)))
 	return s
 }
 
-// rewind takes a read that has found the partition's end back to the last batch, once that can do no harm.
-func (s *skip) rewind(r *lane.Read, inNoGroup bool, now instant) bool {
-	if !s.reachesEnd(r) {
-		return false
-	}
+func (s *Skip) reachesEnd(r *lane.Read) bool {
+	return s != nil && s.to > s.from && r.End >= 0 && s.to == r.Limit()
+}
+
+// mayEnd reports whether a marker can now do no harm, or has been held for long enough.
+func (s *Skip) mayEnd(inNoGroup bool, now instant) bool {
 	if !s.held {
 		s.held, s.movedAt = true, now
 	}
@@ -114,48 +107,30 @@ func (s *skip) rewind(r *lane.Read, inNoGroup bool, now instant) bool {
 		patience = firstCommitPatience
 	}
 	s.cleared = s.cleared || inNoGroup || s.from == 0 || now-s.movedAt >= patience
-	if s.shown = (s.cleared || !s.isMarker) && s.last >= r.Start; s.shown {
-		r.Offset = s.last
-	}
-	return s.shown
+	return s.cleared
 }
 
-func (s *skip) reachesEnd(r *lane.Read) bool { return s.to > s.from && r.End >= 0 && s.to == r.Limit() }
-
 // Screen leaves in a finished read what the client is to get.
-func (f *Fetch) Screen(r *lane.Read, now instant) {
-	switch s := f.skips[r.Partition]; {
+func (f *Fetch) Screen(r *lane.Read, s *Skip) {
+	switch next := NextOffset(r); {
 	case r.Err != nil:
-		if s != nil {
-			s.shown = false
+	case r.Bytes == 0:
+		// kafka-go's Reader takes an empty reply for a broken one, unless the partition ends where it stands.
+		if f.isKafkaGo() && s != nil && r.End >= 0 && (s.reachesEnd(r) || f.Version == kafkaGoFetchVersion) {
+			endAt(r, s.from)
 		}
-	case r.Bytes > 0:
-		next := NextOffset(r)
-		if !keepEvents(r) {
-			s.from, s.to, s.shown = next, next, false // it was shown, or it would have been skipped
-			return
-		}
-		if delete(f.skips, r.Partition); f.isKafkaGo() && next == r.End {
+	case !keepEvents(r): // it has the last marker
+		f.beginSkip(r, next).cleared = true
+	case f.isKafkaGo():
+		if next == r.End {
 			endAt(r, NextOffset(r)) // so that its lag falls to zero
 		}
-	case s == nil || !f.endsEarly(s, r):
-	case r.Limit() < r.End && !f.isKafkaGo():
-		r.Unstable = r.End - s.from
-	default:
-		endAt(r, s.from)
+	case batch.First(r.Batches[len(r.Batches)-1]).Transactional():
+		f.beginSkip(r, NextOffset(r)).followsEvents = true
 	}
 }
 
 func endAt(r *lane.Read, end int64) { r.End, r.Unstable = end, max(end-r.Stable(), 0) }
-
-// endsEarly reports whether a client that gets no batch is told that the partition ends where it stands. kafka-go's Reader
-// takes any other such reply for a broken one. A program on librdkafka may go on, or commit, only once it is at the end.
-func (f *Fetch) endsEarly(s *skip, r *lane.Read) bool {
-	if f.isKafkaGo() {
-		return s.reachesEnd(r) || f.Version == kafkaGoFetchVersion && r.End >= 0
-	}
-	return s.reachesEnd(r) && !s.shown && s.waiting
-}
 
 // AwaitsCommit reports whether a partition's last marker is being held.
 func (f *Fetch) AwaitsCommit(p format.Partition) bool {
@@ -170,9 +145,11 @@ func (f *Fetch) NoteCommits(p format.Partition, groups iter.Seq2[int64, int64], 
 	if s == nil {
 		return
 	}
-	s.waiting = s.held
 	behind, marks := false, int64(0)
 	for commit, mark := range groups {
+		if mark != 0 && !s.followsEvents {
+			mark = commit + 2 // there may be no event between the two, and then other partitions' commits must not hold it for ever
+		}
 		if commit < s.from {
 			behind, marks = true, marks+mark
 		}
