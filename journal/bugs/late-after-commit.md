@@ -32,3 +32,8 @@ That of [recording Adds](reversed-commit.md#the-cost). A stock client writes to 
 A client may give up on a later request to a place in which its transaction already has a part, commit, and add that place again. The late request then has the same bytes and the same connection
 as a first request of the next transaction could. Only closing the producer's connections after every commit would tell them apart. That was not built: it would have a batch refused in every transaction,
 and [some clients stop](../../test/known/bugs/400-old-transactions-fail.txt) when a connection breaks. Java and librdkafka never commit after they have given up on a request. This is `late-after-a-commit`.
+
+**Why no refusal closes it.** Take two histories, with a coordinator and a leader on different connections. In both, a producer adds a partition, stores sequence 0, commits, and adds it again. Then sequence 1 arrives on the connection that brought 0.
+In one it was sent before the commit and held up, with the end of its connection behind it. In the other it was sent just now, and nothing is wrong. The nodes have had the same bytes at the same times, so they do the same in both.
+The batch's timestamps are the application's to choose. To store it is wrong in the first history. To refuse it, or close the connection, fails every transaction of a producer that does not retry, such as Sarama 1.38, when nothing is wrong.
+To wait for the connection's end has no bound. Refusing only clients that are known to retry gains nothing, since those do not commit after giving a batch up.

@@ -58,6 +58,9 @@ Without KIP-890, each Add waits for one write: a transaction takes four in place
 librdkafka 2.16 sends EndTxn without waiting for the answer to its first Add, and does not repeat the Add once it has begun to abort. If that is lost, no node can tell its abort from a reversal:
 the store and the request are the same in both. One of the two must get the wrong treatment, and a fatal error loses nothing. That is `abort-after-a-lost-add`. Its development branch now waits for the Add.
 
+Nothing else that a node could store tells them apart. Let the coordinator's node die as it writes the commit's answer. In one history the answer arrives, and the next Add is lost with that node. In the other the answer is lost, and the client aborts.
+The next owner has the same records, and gets the same request on a new connection. Its correlation id says nothing, since failed greetings and retries raise that too. An epoch for each transaction would settle it, but librdkafka takes a new one only after an abort.
+
 It was so before when the Add was lost on its way, dropped after a pause, or refused for a missing topic. The last two are mended: the shard now takes note of such an Add, and a node repeats one that meets a move.
 It is new when the coordinator is replaced before the Add is stored. The fault runs have such a client, so their checker now expects that one symptom, where the history shows the lost Add and a fault.
 

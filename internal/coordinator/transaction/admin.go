@@ -40,6 +40,9 @@ type ListRequest struct {
 }
 
 func (r ListRequest) apply(m *machine, ticket shard.Ticket, _ part.Connection) error {
+	if len(sorted(m.busy, (*id).stateUnknown)) > 0 {
+		return kerr.CoordinatorLoadInProgress
+	}
 	var listings []Listing
 	for _, t := range sorted(m.ids, r.passes) {
 		listings = append(listings, t.listing())
@@ -60,6 +63,8 @@ func (r DescribeRequest) apply(m *machine, ticket shard.Ticket, _ part.Connectio
 	t := m.ids[r.ID]
 	if t == nil {
 		return kerr.TransactionalIDNotFound
+	} else if t.stateUnknown() {
+		return kerr.CoordinatorLoadInProgress
 	}
 	description := Description{Listing: t.listing(), Timeout: t.timeout}
 	for _, e := range t.shownParts() {
@@ -103,6 +108,11 @@ func (t *id) ageOf(e *enlistment) (began int64, age time.Duration) {
 		began = m.latest.Add(-age).UnixMilli()
 	}
 	return began, age
+}
+
+// stateUnknown is true until a new owner has heard whether the last transaction is over.
+func (t *id) stateUnknown() bool {
+	return !t.open() && !t.allParts(func(e *enlistment) bool { return !e.maybeMarked })
 }
 
 func (t *id) stateName() string {

@@ -30,6 +30,8 @@ type enlistment struct {
 	checked bool
 	// undated says that due was set without the store's time.
 	undated bool
+	// maybeMarked says that it had its outcome under an earlier owner, which may have heard of its marker and answered for it.
+	maybeMarked bool
 }
 
 func (t *id) producer(in Epoch) part.Producer {

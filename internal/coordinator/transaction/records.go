@@ -155,7 +155,7 @@ func (t *id) loadPart(name part.Name, d *format.Decoder) {
 	if t.parts == nil {
 		t.parts = map[part.Name]*enlistment{}
 	}
-	t.parts[name] = e
+	t.parts[name], e.maybeMarked = e, e.outcome != undecided
 	t.wakeAt(e.due)
 }
 

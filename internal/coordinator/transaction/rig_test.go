@@ -9,6 +9,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/twmb/franz-go/pkg/kerr"
+
 	"driftlog/internal/auth"
 	"driftlog/internal/coordinator/deputy"
 	"driftlog/internal/coordinator/shard"
@@ -237,7 +239,18 @@ func (r *rig) sweeps(parts ...part.Name) (answers []part.Message) {
 	return answers
 }
 
-func (r *rig) state() string { return answer(r, r.Describe(DescribeRequest{ledger})).State }
+func (r *rig) state() string { return r.listing().State }
+
+// listing looks inside while the owner will not say.
+func (r *rig) listing() Listing {
+	described, err := outcomeOf(r, r.Describe(DescribeRequest{ledger}))
+	if err == kerr.CoordinatorLoadInProgress {
+		r.machines.Inspect(func(m *machine) { described.Listing = m.ids[ledger].listing() })
+	} else if err != nil {
+		r.t.Fatal(err)
+	}
+	return described.Listing
+}
 
 func outcomeOf[A any](r *rig, p shard.Pending[A]) (A, error) {
 	r.t.Helper()

@@ -308,7 +308,7 @@ func TestNoTransactionBeginsUntilTheLastOnesMarkersAreCommitted(t *testing.T) {
 		r.takeOver()
 		r.connect()
 		r.sent = nil
-		next, later := answer(r, r.Describe(DescribeRequest{ledger})).Epoch, partAt(0, 5)
+		next, later := r.listing().Epoch, partAt(0, 5)
 		r.say(part.Closed, p, a)
 		r.say(part.Enlist, next, later)
 		wantRefusal(r, r.add(next, later), kerr.ConcurrentTransactions)
