@@ -35,6 +35,7 @@ A first plan dated only inherited segments, which leaves a pause and an outage u
 
 Lowering every stamp that lies ahead was the first guess, and is dangerous. A machine that shares its clock with its store and boots in 1970 would lower them all, and everything would expire when the clock was set.
 Bounding each stamp by the next has the same fault: one early stamp would take all earlier packs with it. So a pack says if it was stamped in doubt, and only such a stamp is lowered.
-That is done by the rewrite that sparse packs get, so it outlasts the owner and needs no new record.
+An independent review found that a mere flag leaves the same danger to a pack that was once doubted for nothing, as after a suspend. So the pack has the earliest of that day's clocks, and is never lowered past it.
+The lowering is done by the rewrite that sparse packs get, so it outlasts the owner and needs no new record.
 
 A pack of an older build has no such mark. While its stamp is in the future, it goes with the first later event that expires. Compaction still waits for its date.

@@ -80,8 +80,8 @@ type Pack struct {
 	// Stamp is a time, in milliseconds by the store's clock, before which every event in the
 	// pack had been appended.
 	Stamp int64
-	// Doubted says that the clocks disagreed when Stamp was given, so it may lie far ahead.
-	Doubted  bool
+	// Floor is 0 unless the clocks disagreed when Stamp was given, which may then lie far ahead. It is the earliest of them.
+	Floor    int64
 	Sections []Section
 	// Ages are those of each section's events that are older than Stamp says, in order.
 	Ages map[Partition][]Age
@@ -117,7 +117,7 @@ func (p *Pack) Head() []byte {
 }
 
 func (p *Pack) tagged() []tagged {
-	return []tagged{taggedAborts(20, p), taggedAges(41, p), taggedValue(43, Compaction, &p.Doubted, (*Encoder).Bool, (*Decoder).Bool)}
+	return []tagged{taggedAborts(20, p), taggedAges(41, p), taggedValue(45, Compaction, &p.Floor, (*Encoder).Int, (*Decoder).Int)}
 }
 
 // DecodePack reads a pack's head. The body may be missing.

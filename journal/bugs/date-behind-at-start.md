@@ -6,6 +6,10 @@
 
 **The fix.** Any difference of over 3 s counts, unless a slow answer explains it. A peer bears the store out only if its time is nearer to the store's than to the machine's.
 
-**The tests.** `TestANodeThatStartsWhileTheStoreIsALittleBehindStampsNothingEarly` and `TestASlowFirstAnswerIsNoSkew`.
+The first version kept one signed uncertainty, and dropped the skew when the date moved the other way. An independent test set the clock right in two steps, and an event went after 63 s of 80.
+It now has two sides. A peer of commit 5b3c11be still bears out a store that is under a minute off.
 
-**The cost.** Where no machine is within 3 s of the store, things expire late by the difference, and a takeover starts a transaction's time again.
+**The tests.** `TestADateThatIsALittleOffAtTheStartEndsNothingEarlyOnItsWayBack`, `TestANodeThatStartsWhileTheStoreIsALittleBehindStampsNothingEarly` and `TestASlowFirstAnswerIsNoSkew`.
+
+**The cost.** Where no machine is within 3 s of the store, things expire late by the difference, and nodes warn. Transactions are then timed by their coordinators' count, to which a takeover or downtime adds.
+Dating them by the later clock was weighed: after a brief jump ahead that date would be carried on for over an hour.

@@ -11,5 +11,7 @@ A pause, an outage of the store and failing puts of packs did the same under one
 **The tests.** `TestEventsFromJustBeforeAStopExpireOnTime` and `TestEventsThatCouldNotBePackedForAWhileExpireOnTime`. That none goes early:
 `TestInheritedEventsAreDatedByTheStoreAsFarAsTheirWriterTrustedIt`, `TestAnInheritedEventIsNoOlderThanTheLandingOfTheSegmentsBeforeIt` and the simulator.
 
-**The cost.** Nine bytes in a segment, a get before a new owner's first pack, and a listing and more gets before a late one.
+The first version asked with the lowest class of request, so that a pack could wait behind deletes: `TestALatePackWaitsForNoRequestOfALowerClass`.
+
+**The cost.** While listings hang, a late pack waits up to 30 s for them, or 15 s if appends wait. Nine bytes in a segment, a get before a new owner's first pack, and a listing and more gets before a late one.
 Segments of an earlier build, or written while the clock was doubted, still count from their pack. Those in a copy of a bucket count from the copying.

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"driftlog/internal/format"
+	"driftlog/internal/store"
 )
 
 // An event's age is counted from a stamp: a time by which it had surely been appended. It gets one with its first pack. A merge or a
@@ -24,8 +25,7 @@ const (
 
 // A dating is what a new pack is to say of its events' ages.
 type dating struct {
-	stamp   int64
-	doubted bool
+	stamp, floor int64
 	// ages may go on to the end of each section, and have any number.
 	ages map[format.Partition][]format.Age
 }
@@ -44,7 +44,7 @@ func (d *dating) add(p format.Partition, age format.Age) {
 
 // apply gives a pack its stamp, and the ages that tell more than that.
 func (d dating) apply(pack *format.Pack) {
-	pack.Stamp, pack.Doubted, pack.Ages = d.stamp, d.doubted, map[format.Partition][]format.Age{}
+	pack.Stamp, pack.Floor, pack.Ages = d.stamp, d.floor, map[format.Partition][]format.Age{}
 	for _, s := range pack.Sections {
 		if ages := thinned(agesAfter(d.ages[s.Partition], s.Refs[0].Base), d.stamp); len(ages) > 0 {
 			pack.Ages[s.Partition] = ages
@@ -100,28 +100,28 @@ func (w *walk) ages(root *format.Root, section format.Ref, from, by int64) (ages
 	return ages, ages[0].Stamp
 }
 
-// StampedAfter reports whether the log of any root has a stamp after a time.
-func (h *History) StampedAfter(t time.Time) bool {
+// StampedAhead reports whether the log of any root has a stamp in the future.
+func (h *History) StampedAhead(now time.Time) bool {
 	for _, root := range h.roots {
-		if slices.ContainsFunc(root.Refs, func(ref format.Ref) bool { return ref.Stamp > t.UnixMilli() }) {
+		if slices.ContainsFunc(root.Refs, func(ref format.Ref) bool { return inFuture(ref.Stamp, now.UnixMilli()) }) {
 			return true
 		}
 	}
 	return false
 }
 
-// Misdated returns the heads of some packs that were stamped in doubt, with a time after the given one. [Packer.Rewrite] mends those.
+// Misdated returns the heads of some packs that were stamped in doubt, with a time in the future. [Packer.Rewrite] mends those.
 //
 // A stamp that was believed stays, even if it seems to lie ahead: it may be today's clock that is wrong, and all events would
 // expire once that was put right. Sound has the offset up to which each partition has no others, and is kept for the next call.
-func (k Keeper) Misdated(ctx context.Context, h *History, after time.Time, sound map[format.Partition]int64) (packs []*format.Pack, err error) {
+func (k Keeper) Misdated(ctx context.Context, h *History, now time.Time, sound map[format.Partition]int64) (packs []*format.Pack, err error) {
 	var ids []format.PackID
 	roots := h.Roots()
 	err = k.runEach(ctx, len(roots), func(w *walk, i int) {
 		p, looked, unbroken := roots[i].Partition, 0, true
 		w.visitLog(roots[i], sound[p], func(ref format.Ref) step {
 			switch {
-			case ref.Stamp <= after.UnixMilli():
+			case !inFuture(ref.Stamp, now.UnixMilli()):
 				return pass
 			case len(ids) == maxHeadsLoading || looked == few:
 				return stop
@@ -129,9 +129,10 @@ func (k Keeper) Misdated(ctx context.Context, h *History, after time.Time, sound
 				return enter
 			}
 			head := w.open(ref)
-			if looked, unbroken = looked+1, unbroken && head != nil && !head.doubted; unbroken {
+			misdated := head != nil && mayLower(head.floor, now.UnixMilli())
+			if looked, unbroken = looked+1, unbroken && head != nil && head.floor == 0; unbroken {
 				sound[p] = ref.End
-			} else if head != nil && head.doubted && !slices.Contains(ids, ref.Pack) {
+			} else if misdated && !slices.Contains(ids, ref.Pack) {
 				ids = append(ids, ref.Pack)
 			}
 			return pass
@@ -143,10 +144,16 @@ func (k Keeper) Misdated(ctx context.Context, h *History, after time.Time, sound
 	return packs, err
 }
 
+// mayLower reports whether a pack's stamp may become the present. One that is before all the clocks of that time is wrong itself.
+func mayLower(floor, now int64) bool { return floor != 0 && now >= floor }
+
+// inFuture allows for the ways in which nodes' views of a sound clock differ.
+func inFuture(stamp, now int64) bool { return stamp-now > store.MaxDateAge.Milliseconds() }
+
 // redated is for the rewrite of a pack.
 func (p *Packer) redated(old *format.Pack) dating {
-	if now := p.present(); old.Doubted && now.stamp < old.Stamp && p.Earliest != nil && !p.Earliest().IsZero() {
-		return dating{now.stamp, now.doubted, old.Ages}
+	if now := p.present(); mayLower(old.Floor, now.stamp) && now.stamp < old.Stamp {
+		return dating{now.stamp, now.floor, old.Ages}
 	}
-	return dating{old.Stamp, old.Doubted, old.Ages}
+	return dating{old.Stamp, old.Floor, old.Ages}
 }

@@ -119,7 +119,7 @@ func (w *walk) startByAge(root *format.Root, log Log, now int64) (first age, fou
 	}
 	by := now - log.Retention.Millis
 	w.visit(root, log.Start, func(ref format.Ref) step {
-		ahead := ref.Stamp-now > store.MaxDateAge.Milliseconds()
+		ahead := inFuture(ref.Stamp, now)
 		switch {
 		case ref.Stamp <= by:
 			first.start, found = ref.End, false

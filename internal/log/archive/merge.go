@@ -173,7 +173,7 @@ func (p *Packer) readSources(ctx context.Context, sources []source) (*Merger, er
 		if err != nil {
 			return nil, err
 		}
-		m.dated.doubted = m.dated.doubted || head.doubted
+		m.dated.floor = max(m.dated.floor, head.floor)
 		for _, partition := range s.partitions {
 			for _, chunk := range head.of(partition) {
 				for _, age := range head.agesOf(partition, chunk) {

@@ -53,8 +53,8 @@ type Packer struct {
 	RootBytes func() int64
 	// MergeBytes is the memory that a merge may take just now. Nil sets no limit.
 	MergeBytes func() int64
-	// Earliest is the earliest that the time may be, where its client gives the latest. It may be nil if there is never a doubt.
-	Earliest func() time.Time
+	// Floor is the earliest that the time may be, where its client gives the latest. It may be nil if there is never a doubt.
+	Floor func() time.Time
 
 	index Index
 	lane  format.LaneID
@@ -127,7 +127,13 @@ func (p *Packer) present() dating {
 	if now.IsZero() {
 		return dating{}
 	}
-	return dating{stamp: now.Add(store.DateGrain).UnixMilli(), doubted: p.Earliest != nil && now.Sub(p.Earliest()) > store.DateGrain}
+	d := dating{stamp: now.Add(store.DateGrain).UnixMilli()}
+	if p.Floor != nil {
+		if floor := p.Floor(); now.Sub(floor) > store.MaxDateAge {
+			d.floor = floor.UnixMilli()
+		}
+	}
+	return d
 }
 
 // Disown returns a notice that adds nothing, if h has yet to pass a pack that was begun. A put that

@@ -40,13 +40,13 @@ type piece struct {
 	sections []format.Section // in partition order; a page has one
 	aborts   map[format.Partition][]format.Abort
 	ages     map[format.Partition][]format.Age
-	doubted  bool
+	floor    int64
 	batches  []byte
 	err      error // if it could not be read
 }
 
 func pieceOf(head *format.Pack) *piece {
-	return &piece{sections: head.Sections, aborts: head.Aborts, ages: head.Ages, doubted: head.Doubted}
+	return &piece{sections: head.Sections, aborts: head.Aborts, ages: head.Ages, floor: head.Floor}
 }
 
 // openPiece is for a page or a head.

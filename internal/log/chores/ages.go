@@ -40,8 +40,8 @@ func (c *Chores) stamps(ctx context.Context, segments []format.Position, bodies 
 	if c.host.PackSpan == 0 || prompt {
 		return stamps
 	}
-	// A commit waits for the end of an outage, as the pack would have to.
-	if c.date(ctx, segments, bodies, recent, stamps) != nil && c.host.Commit(ctx, format.Upkeep{}) == nil {
+	// A commit waits for the end of an outage, as the pack would have to. Appends do not wait for a second attempt.
+	if c.date(ctx, segments, bodies, recent, stamps) != nil && (c.host.HeldUp == nil || !c.host.HeldUp()) && c.host.Commit(ctx, format.Upkeep{}) == nil {
 		_ = c.date(ctx, segments, bodies, recent, stamps)
 	}
 	return stamps
@@ -62,8 +62,8 @@ func (c *Chores) noteAges(s snapshot, after time.Time) {
 	if !slices.ContainsFunc(s.partitions, func(p format.PartitionState) bool { return len(p.Runs) > 0 }) {
 		c.notePacked(after)
 	}
-	future := c.future()
-	ahead := !future.IsZero() && s.history.StampedAfter(future)
+	now := c.believed()
+	ahead := !now.IsZero() && s.history.StampedAhead(now)
 	c.locked(func() { c.stampedAhead = ahead })
 }
 
@@ -74,7 +74,7 @@ func (c *Chores) date(ctx context.Context, segments []format.Position, bodies []
 		return nil
 	}
 	oldest, err := store.Decode(c.heads(ctx, store.Pack, segments[first:first+1])[0], format.DecodeSegment)
-	if err != nil || time.UnixMilli(oldest.Date.Millis+oldest.Date.BehindMillis).After(recent) {
+	if err != nil || oldest.Date.Millis == 0 || time.UnixMilli(oldest.Date.Millis+oldest.Date.BehindMillis).After(recent) {
 		return err
 	}
 	stretches, err := c.stretches(ctx, segments, bodies, recent)
@@ -149,12 +149,12 @@ func (c *Chores) heads(ctx context.Context, class store.Class, slots []format.Po
 	return results
 }
 
-// future is a time after any stamp that a sound clock has given so far. It is zero while the clock is in doubt.
-func (c *Chores) future() time.Time {
+// believed is the latest that the time may be, or zero while the clock is in doubt.
+func (c *Chores) believed() time.Time {
 	if c.client.Time().IsZero() {
 		return time.Time{}
 	}
-	return c.stamp().Add(store.MaxDateAge)
+	return c.stamp()
 }
 
 // StampedAhead reports whether Expire has last met stamps in the future. Rewrite sees to those.
@@ -165,13 +165,13 @@ func (c *Chores) StampedAhead() (ahead bool) {
 
 // findMisdated leaves for Rewrite some packs that a wrong clock has stamped.
 func (c *Chores) findMisdated(ctx context.Context) error {
-	future := c.future()
-	if !c.StampedAhead() || future.IsZero() {
+	now := c.believed()
+	if !c.StampedAhead() || now.IsZero() {
 		clear(c.soundTo)
 		return nil
 	}
 	return c.afresh(ctx, func(s snapshot) error {
-		packs, err := c.keeper(s).Misdated(ctx, s.ownHistory(), future, c.soundTo)
+		packs, err := c.keeper(s).Misdated(ctx, s.ownHistory(), now, c.soundTo)
 		c.leaveForRewrite(packs)
 		return err
 	})

@@ -45,6 +45,8 @@ type Host struct {
 	// Latest is the time that packs, spills and tombstones are stamped with, and Earliest the one that
 	// they expire by. They may be nil if the store's is never in doubt.
 	Latest, Earliest func() time.Time
+	// Floor is as in [archive.Packer].
+	Floor func() time.Time
 	// PackSpan is longer than events wait for their pack as a rule. Any that have waited longer are dated by their segments, unless it is 0.
 	PackSpan time.Duration
 	// RootBytes is the memory that a partition's root may take, on average. Nil sets no limit.
@@ -131,7 +133,7 @@ func New(host Host) *Chores {
 		readBack: readBack{limit: firstReadBack}, attempted: chain.Nowhere, collected: format.Position{Epoch: epoch},
 		resting: map[format.Partition]time.Time{}, soundTo: map[format.Partition]int64{},
 	}
-	c.packer.MergeBytes, c.packer.Earliest = host.MergeBytes, host.Earliest
+	c.packer.MergeBytes, c.packer.Floor = host.MergeBytes, host.Floor
 	if host.RootBytes != nil {
 		c.packer.RootBytes = func() (bytes int64) {
 			c.inspect(func(s *fold.State) { bytes = int64(len(s.Partitions())) })

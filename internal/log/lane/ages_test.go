@@ -1,6 +1,7 @@
 package lane
 
 import (
+	"cmp"
 	"context"
 	"testing"
 	"testing/synctest"
@@ -32,6 +33,7 @@ func newAger(owner *actor) *ager {
 		}
 		return host.Latest()
 	}
+	host.Floor = func() time.Time { return cmp.Or(host.Earliest(), time.Now()) }
 	a.work = chores.New(host)
 	return a
 }
@@ -67,15 +69,18 @@ func TestAStampThatWasGivenInDoubtIsLoweredForGoodOnceTheClockIsBelieved(t *test
 }
 
 func TestAClockThatIsWronglyBelievedLowersNoStamp(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		a := newAger(newStage(t).found())
-		a.owner.commit(0)
-		a.wantStartAfter(0, 0)
-		a.off = -fortnight
-		a.wantStartAfter(time.Minute, 0)
-		a.off = 0
-		a.wantStartAfter(time.Minute, 0)
-	})
+	for _, doubtedBy := range []time.Duration{0, 2 * time.Minute} {
+		synctest.Test(t, func(t *testing.T) {
+			a := newAger(newStage(t).found())
+			a.owner.commit(0)
+			a.off, a.doubted = doubtedBy, doubtedBy > 0
+			a.wantStartAfter(0, 0)
+			a.off, a.doubted = -fortnight, false
+			a.wantStartAfter(time.Minute, 0)
+			a.off = 0
+			a.wantStartAfter(time.Minute, 0)
+		})
+	}
 }
 
 func TestInheritedEventsAreDatedByTheStoreAsFarAsTheirWriterTrustedIt(t *testing.T) {
@@ -143,7 +148,9 @@ func (c uncollecting) Start(ctx context.Context, r store.Request) store.Pending 
 func TestALatePackWaitsForNoRequestOfALowerClass(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s := newStage(t)
-		s.found().commit(0)
+		owner := s.found()
+		owner.Date = func() format.Date { return format.Date{Millis: time.Now().UnixMilli()} }
+		owner.commit(0)
 		time.Sleep(time.Hour)
 		host := s.successor().host(nil)
 		host.Index.Client, host.PackSpan = uncollecting{s}, time.Minute

@@ -32,6 +32,14 @@ func (d *Driver) Earliest() time.Time {
 	return d.Skew().Earliest(now)
 }
 
+// Floor is Earliest, also while the time is in doubt. No stamp is lowered past it.
+func (d *Driver) Floor() time.Time {
+	if b, has := d.bucket.(dated); has {
+		return b.Clock().Floor()
+	}
+	return d.bucket.Time()
+}
+
 // Skew is zero unless the store's clock has jumped, or was not this machine's at the start and nothing has borne it out since.
 func (d *Driver) Skew() store.Skew {
 	if b, has := d.bucket.(dated); has {

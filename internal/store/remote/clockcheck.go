@@ -3,6 +3,7 @@ package remote
 import (
 	"cmp"
 	"log/slog"
+	"slices"
 	"sync"
 	"time"
 
@@ -88,7 +89,7 @@ func (c *ClockCheck) hear(clock *storeClock, sent, answered moment) {
 	c.mu.Lock()
 	c.date = clock.now()
 	date := c.date
-	first, skewed := c.believed.date.IsZero(), isLarge(c.skew)
+	first, skewed := c.believed.date.IsZero(), c.skew != 0
 	c.doubted = !c.believes(sent, answered)
 	// A slow answer may have been dated at any time since its request was sent.
 	switch ahead := min(max(date.Sub(answered.wall), 0), date.Sub(sent.wall)); {
@@ -103,7 +104,7 @@ func (c *ClockCheck) hear(clock *storeClock, sent, answered moment) {
 	if c.lead = 0; !c.doubted && !c.believed.date.IsZero() && date.Sub(answered.wall).Abs() > maxLead {
 		c.lead = c.believed.lead(date, sent, answered)
 	}
-	warn := isLarge(c.skew) && !skewed
+	warn := c.skew != 0 && !skewed
 	complain := c.doubted && answered.elapsed >= c.complainAt
 	if complain {
 		c.complainAt = answered.elapsed + store.ComplaintInterval
@@ -170,7 +171,8 @@ func (c *ClockCheck) latest(now moment) time.Time {
 	other := c.skew.Latest(c.believed.at(now)).Add(store.MaxDateAge)
 	switch {
 	case !c.doubted:
-		return c.uncertainty().Latest(c.date)
+		behind, _ := c.uncertainty()
+		return behind.Latest(c.date)
 	case c.believed.date.IsZero():
 		other = now.wall
 	case min(c.date.Sub(now.wall), c.date.Sub(other)) > maxStandstill:
@@ -182,25 +184,39 @@ func (c *ClockCheck) latest(now moment) time.Time {
 	return other
 }
 
+// Floor is the earliest that the store's time may be, also while that is in doubt.
+func (c *ClockCheck) Floor() time.Time { return c.floor(thisMoment()) }
+
+func (c *ClockCheck) floor(now moment) time.Time {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if _, ahead := c.uncertainty(); !c.doubted {
+		return ahead.Earliest(c.date)
+	}
+	times := []time.Time{now.wall, cmp.Or(c.date, now.wall)}
+	if !c.believed.date.IsZero() {
+		times = append(times, c.believed.at(now))
+	}
+	return slices.MinFunc(times, time.Time.Compare)
+}
+
 // Skew is zero once this machine or a peer has borne the store's clock out, unless that has since jumped.
 func (c *ClockCheck) Skew() store.Skew {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return c.uncertainty()
+	behind, ahead := c.uncertainty()
+	return cmp.Or(ahead, behind)
 }
 
-// uncertainty joins the skew with a jump since.
-func (c *ClockCheck) uncertainty() store.Skew {
-	switch {
-	case c.lead == 0 || isLarge(c.skew):
-		return c.skew
-	case c.lead < 0 == (c.skew < 0):
-		return c.lead + c.skew
+// uncertainty joins the skew with a jump since. The date is held against both the machine's clock and what it was before, so it may be off either way.
+func (c *ClockCheck) uncertainty() (behind, ahead store.Skew) {
+	if isLarge(c.skew) {
+		return min(0, c.skew), max(0, c.skew)
 	}
-	return c.lead
+	return min(0, c.lead, c.lead+c.skew), max(0, c.lead, c.lead+c.skew)
 }
 
-// isLarge reports whether a skew is worth a warning.
+// isLarge reports whether a skew is more than a date may jump by and be believed.
 func isLarge(s store.Skew) bool { return time.Duration(s).Abs() > store.MaxDateAge }
 
 // BearOut takes the time of a peer that has no skew.

@@ -37,6 +37,9 @@ func TestTheStoresClockIsBelievedOnlyWhileThisMachinesBearItOut(t *testing.T) {
 			if got := c.Time(); a.believed && !got.Equal(date) || !a.believed && !got.IsZero() {
 				t.Errorf("%s: after answer %d the time is %v", name, i, got)
 			}
+			if floor := c.floor(now); floor.After(truth) && !a.believed {
+				t.Errorf("%s: after answer %d, at %v, the floor is %v", name, i, truth, floor)
+			}
 			if stamp := c.latest(now); stamp.Before(truth) || stamp.Sub(truth) > month+day {
 				t.Errorf("%s: after answer %d, at %v, the stamp is %v", name, i, truth, stamp)
 			}
@@ -175,6 +178,22 @@ func TestANodeThatStartsWhileTheStoreIsALittleBehindStampsNothingEarly(t *testin
 		}
 		if c.hear(&storeClock{newest: now.wall}, now, now); c.Skew() != 0 {
 			t.Errorf("%v off: the skew outlasts the fault", off)
+		}
+	}
+}
+
+func TestADateThatIsALittleOffAtTheStartEndsNothingEarlyOnItsWayBack(t *testing.T) {
+	start := time.Date(2030, time.January, 1, 0, 0, 0, 0, time.UTC)
+	for _, steps := range [][]time.Duration{{-55, -49, 0}, {55, 49, 0}, {55, 0, 0}} {
+		var c ClockCheck
+		var clock storeClock
+		for at := time.Duration(0); at < 3*time.Minute; at += time.Second {
+			now := moment{start.Add(at), at}
+			clock.note(now.wall.Add(steps[at/time.Minute] * time.Second))
+			c.hear(&clock, now, now)
+			if early := max(now.wall.Sub(c.latest(now)), c.Skew().Earliest(c.Time()).Sub(now.wall)); early > maxLead {
+				t.Fatalf("with steps %d, after %v things end %v early", steps, at, early)
+			}
 		}
 	}
 }
