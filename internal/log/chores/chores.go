@@ -378,10 +378,25 @@ func (c *Chores) announceOne(ctx context.Context, notice format.PackNotice, fail
 	return c.announce(ctx, upkeep, failure)
 }
 
-// Rewrite copies some of what is left of a sparse or misdated pack, and deletes the pack if that was all. What departed partitions have there it leaves to their lanes.
+// rewritesAtOnce keeps a backlog from draining at the pace of the host's rounds, and a round from seeming overdue.
+const rewritesAtOnce = 8
+
+// Rewrite copies what is left of a few sparse or misdated packs, and deletes those. What departed partitions have there it leaves to their lanes.
 // It reports whether there is more to do.
 func (c *Chores) Rewrite(ctx context.Context, inTurnToPack func(func())) (deleted int, more bool, err error) {
 	unread := c.findMisdated(ctx)
+	for range rewritesAtOnce {
+		var some int
+		some, more, err = c.rewriteNext(ctx, inTurnToPack)
+		if deleted += some; !more || err != nil {
+			break
+		}
+	}
+	return deleted, more, errors.Join(unread, err)
+}
+
+// rewriteNext copies some of one pack, and deletes the pack if that was all.
+func (c *Chores) rewriteNext(ctx context.Context, inTurnToPack func(func())) (deleted int, more bool, err error) {
 	var old *format.Pack
 	c.locked(func() {
 		if len(c.sparse) > 0 {
@@ -392,7 +407,7 @@ func (c *Chores) Rewrite(ctx context.Context, inTurnToPack func(func())) (delete
 	var counted bool
 	c.inspect(func(s *fold.State) { counted = s.Version.Has(format.Compaction) })
 	if old == nil || !counted {
-		return 0, false, unread
+		return 0, false, nil
 	}
 	var notice format.PackNotice
 	err = c.afresh(ctx, func(s snapshot) error {
@@ -418,7 +433,7 @@ func (c *Chores) Rewrite(ctx context.Context, inTurnToPack func(func())) (delete
 		}
 		more = len(c.sparse) > 0
 	})
-	return deleted, more, errors.Join(unread, err)
+	return deleted, more, err
 }
 
 // Expire applies retention. It leaves for Bury some of the packs that it and DeleteRecords have freed.

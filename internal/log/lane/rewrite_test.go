@@ -85,3 +85,13 @@ func TestARewriteSparesAPageThatAnotherLanesRootLeadsThrough(t *testing.T) {
 	s.takeOver(fold.NewFollower(s, 1)).tenant().rewrite()
 	s.successor().tenant().rewrite() // whose sweep fails if the page has gone
 }
+
+func TestOneRewriteTakesSeveralSparsePacks(t *testing.T) {
+	owner := newStage(t).found().tenant()
+	owner.thinOut()
+	owner.pack(2)
+	owner.keep(format.Upkeep{Trims: []format.Trim{{Partition: busy, Start: 4, KeptFrom: 4}}})
+	if deleted := owner.rewrite(); deleted != 2 {
+		t.Fatalf("%d packs were deleted", deleted)
+	}
+}
