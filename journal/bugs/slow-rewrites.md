@@ -7,5 +7,6 @@
 The new reasons to rewrite a pack were the first suspects, but none applies there: these packs had one topic, and tiny sections.
 
 **The fix.** A call does up to eight, as a merge goes on by itself. The simulator is unchanged.
+With the change switched on only at the end of that seed's faults, so that its schedule stays, the last hint goes after 46 s of the 60.
 
 **The test.** `TestOneRewriteTakesSeveralSparsePacks`.
