@@ -20,3 +20,6 @@ The first version returned "overtaken" when a milestone showed a later epoch, an
 
 **Cost.** A lane that moves makes up to one more put a second, out of its node's budget of 49, and a listing and a deletion every 16 s. That is $14 a month for a lane that
 was not using its budget. An idle lane makes none. A takeover has a third listing beside its two, and a replica one in its life.
+
+**What an independent test of the fix found.** The owner collected old milestones between its puts, so while deletes hung it put none for 15 s, and a lost segment's offset was given out again.
+Collection now runs beside them: `TestMilestonesKeepUpWhileTheirDeletionHangs`.

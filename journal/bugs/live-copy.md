@@ -22,6 +22,9 @@ A node that has never seen a lane with an owner reads the others' needs before i
 **Cost.** About six bytes for each other lane in such a segment, and a small frame to each coordinator for each segment with transactional batches. No commit waits longer.
 Each node lists once more at its start. When a cluster with transactions starts from nothing, its nodes first read those lanes, which takes three or four round trips for each eight. The fields are hints, which 5b3c11be skips.
 
+**What an independent test of the fix found.** An operator who has only a short copy deletes `transactional/`. But owners put it back and kept their needs, so the lane was refused at the next cold start.
+An owner whose lane has needs and is not listed now drops them, by a record in its chain: `TestALaneDropsItsNeedsOnlyIfAnOperatorHasWaivedThem`.
+
 ## What is left
 
 Nothing waits for the frame that precedes an ack. If it is lost, or the coordinator changes, the commit's record lacks that batch until the part's owner says that its marker is committed.

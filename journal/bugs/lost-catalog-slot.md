@@ -25,3 +25,5 @@ In a node's first 10 s, a change waits until the node has heard of every lane.
 With the last slot and its copy both lost, a command with `--store` wrote that slot anew, though a lane had heard of it. This was `lost-last-slot`.
 Commands now read every lane, and refuse as a node does: `TestNoCommandTakesALostSlotOfWhichOnlyALaneKnows`. That costs each three or four round trips for every eight lanes.
 If no lane has heard of the slot either, the bucket is byte for byte what it was before the change, and nothing can show the loss.
+
+At first a lane that the store would not serve failed the command. An independent test showed that one such segment then kept a user from being deleted, so a command now goes by as much of it as can be read, as a node does.

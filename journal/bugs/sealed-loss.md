@@ -14,3 +14,6 @@ A standby, or a node that learns of the loss only from a peer, can still seal su
 **Tests.** `TestTheKeyOfALostSegmentStaysFreeForItsCopy`, and `TestNoLossOfOneObjectOrOfAChainsEndIsTakenForTheEnd`, in which no refused takeover may write anything.
 
 **Cost.** One more round trip and two listings, for a takeover by a node that was not the standby, or that has been out of touch. A standby's takeover and a hand-over take as long as they did.
+
+**What an independent test of the fix found.** The same mistake with an open record: a copy had an epoch's segments but neither its record nor a milestone, and a node opened that epoch anew.
+A listed slot of a later epoch is now a witness: `TestAnEpochOfWhichOnlySegmentsAreLeftIsNotOpenedAgain`.

@@ -57,7 +57,7 @@ func (t *ownership) leaveMilestones(ctx context.Context, l *laneio.Lane) {
 func (t *ownership) declareNeeds(ctx context.Context, l *laneio.Lane, inherited bool) {
 	if inherited {
 		listed := store.Do(ctx, t.owner.Store, store.Request{Op: store.Get, Class: store.Live, Key: format.DependentKey(l.ID), Impatient: true})
-		if !listed.Absent() || l.DropNeeds(ctx) != nil {
+		if listed.Err == nil && (!listed.Absent() || l.DropNeeds(ctx) != nil) {
 			return
 		}
 	}
