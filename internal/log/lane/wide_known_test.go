@@ -8,7 +8,7 @@ import (
 	"driftlog/test/known"
 )
 
-// A node that starts cold can hold a lane three times: as its owner, as a replica, and in a chore's snapshot.
+// A node that starts cold can hold a lane three times: as its owner, as a replica, and while it lends that to a peer.
 func TestANodesCopiesOfAPartitionFitWhatTheCatalogChargesForIt(t *testing.T) {
 	const chargedBytes = 400
 	state := newStage(t).found().State()
