@@ -165,7 +165,7 @@ func (s *Stepper) decided(o *Owner, r chain.Request, sentAt time.Duration, resul
 // So a backlog leaves side by side, in segments not much larger than have landed, and a window that has shrunk is spread over all its slots.
 func (s *Stepper) resize(o *Owner, landed int64) {
 	if landed >= o.cutAt/inUseDivisor {
-		o.cutAt += landed / growthDivisor
+		o.cutAt += (landed + growthDivisor - 1) / growthDivisor
 	}
 	o.cutAt = max(min(o.cutAt, s.window.Bytes()/int64(o.limits.Window)), o.limits.leastCut())
 }
