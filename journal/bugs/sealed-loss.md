@@ -17,3 +17,6 @@ A standby, or a node that learns of the loss only from a peer, can still seal su
 
 **What an independent test of the fix found.** The same mistake with an open record: a copy had an epoch's segments but neither its record nor a milestone, and a node opened that epoch anew.
 A listed slot of a later epoch is now a witness: `TestAnEpochOfWhichOnlySegmentsAreLeftIsNotOpenedAgain`.
+
+**What the simulator found.** The claim about standbys was wrong. One with long patience looked too, after its wait, and at seed 5901 of commit 12942e86 that round trip outlasted the time for which a member holds appends.
+A watcher now looks during its wait, if that has room for it: `TestAWatcherLooksForLossesWhileItWaitsAndNotAfterwards`.

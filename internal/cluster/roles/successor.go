@@ -126,10 +126,8 @@ func (h *Successor) step(ctx context.Context, role routing.Role, latency time.Du
 	case h.watching && role.Action == routing.Watch && state != nil && state.Next.Epoch == role.Epoch && h.now() >= h.stalledAt:
 		// The last look is the seal itself, which loses to an owner that has moved on.
 		h.watching = false
-		if sealed, err := h.SealNext(ctx); errors.Is(err, chain.ErrOvertaken) {
-			return nil, h.now(), nil
-		} else if !sealed {
-			return nil, h.now(), err
+		if sealed, err := h.SealNext(ctx); !sealed {
+			return nil, h.now(), unlessOvertaken(err)
 		}
 		return h.takeOver(ctx)
 	}
@@ -171,6 +169,13 @@ func (h *Successor) look(ctx context.Context, role routing.Role, latency time.Du
 		slowness /= 2
 	}
 	h.stalledAt = h.quietSince + max(role.Patience.At(latency), cluster.ShortPatience.At(latency), 2*latency, slowness)
+	if h.watching && role.Action == routing.Watch && !progress.Advanced {
+		if advanced, err := h.Prepare(ctx); advanced || err != nil {
+			h.watching = false
+			return nil, h.now(), unlessOvertaken(err)
+		}
+		ended = h.now()
+	}
 	if h.watching && role.Action == routing.Watch && h.stalledAt < ended+latency {
 		return nil, h.stalledAt, nil // rather than be in the middle of a look by then
 	}
@@ -180,8 +185,12 @@ func (h *Successor) look(ctx context.Context, role routing.Role, latency time.Du
 func (h *Successor) takeOver(ctx context.Context) (*fold.State, time.Duration, error) {
 	h.watching = false
 	state, err := h.TakeOver(ctx, h.self, h.nonce())
+	return state, h.now(), unlessOvertaken(err)
+}
+
+func unlessOvertaken(err error) error {
 	if errors.Is(err, chain.ErrOvertaken) {
-		err = nil
+		return nil
 	}
-	return state, h.now(), err
+	return err
 }

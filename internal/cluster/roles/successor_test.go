@@ -1,6 +1,7 @@
 package roles
 
 import (
+	"context"
 	"errors"
 	"sync"
 	"testing"
@@ -105,5 +106,35 @@ func TestAStandbyWaitsAMomentForASealThatNewsOfTheReleaseHasOvertaken(t *testing
 	}
 	if err := successor.Offer(format.Seal{At: owned.Next}.Encode()); err != nil || successor.Rest(take) > 0 {
 		t.Fatalf("it rests with the seal in hand (%v)", err)
+	}
+}
+
+type spiedOn struct {
+	store.Client
+	spy func(store.Request)
+}
+
+func (s spiedOn) Start(ctx context.Context, r store.Request) store.Pending {
+	s.spy(r)
+	return s.Client.Start(ctx, r)
+}
+
+func TestAWatcherLooksForLossesWhileItWaitsAndNotAfterwards(t *testing.T) {
+	client := driver.NewDriver(driver.NewMemory(), driver.DriverOptions{})
+	_, err := fold.NewFollower(client, 0).TakeOver(t.Context(), 1, format.NewNonce())
+	var now time.Duration
+	var listedAt []time.Duration
+	sealed := false
+	successor := NewSuccessor(spiedOn{client, func(r store.Request) {
+		if sealed = sealed || r.Op == store.Claim; !sealed && r.Key == format.LaneMilestonesPrefix(0) {
+			listedAt = append(listedAt, now)
+		}
+	}}, 0, 2, func() time.Duration { return now }, format.NewNonce)
+	for role := (routing.Role{Action: routing.Watch, Patience: cluster.LongPatience}); !sealed && err == nil; {
+		now += successor.Rest(role)
+		_, err = successor.Step(t.Context(), role, 0)
+	}
+	if err != nil || len(listedAt) != 1 || listedAt[0] == now {
+		t.Fatalf("it listed the milestones at %v, and sealed at %v: %v", listedAt, now, err)
 	}
 }

@@ -49,6 +49,8 @@ type Follower struct {
 	witnessed format.Position
 	// unlisted says that the store has not listed the slots when asked, which is not waited for twice.
 	unlisted bool
+	// prepared is the end at which Prepare has found nothing amiss.
+	prepared format.Position
 	// endSeen is where the last CatchUp stopped, if that slot and the next few were all empty.
 	endSeen format.Position
 }
@@ -71,7 +73,7 @@ type Progress struct {
 }
 
 func NewFollower(client store.Client, lane format.LaneID, loader Loader) *Follower {
-	return &Follower{client: client, lane: lane, loader: loader, ahead: map[format.Position]slot{}, offered: Nowhere, witnessed: Nowhere, endSeen: Nowhere}
+	return &Follower{client: client, lane: lane, loader: loader, ahead: map[format.Position]slot{}, offered: Nowhere, witnessed: Nowhere, endSeen: Nowhere, prepared: Nowhere}
 }
 
 // Fold is the fold so far, or nil before the first CatchUp.

@@ -30,8 +30,10 @@ func (f *Follower) approachEnd(ctx context.Context, first bool) error {
 		return err
 	}
 	if first && (!f.followed() || f.MayHaveMissedOffers) {
-		if err := f.survey(ctx, true); err != nil {
-			return err
+		if f.prepared != f.next() {
+			if err := f.survey(ctx, true); err != nil {
+				return err
+			}
 		}
 		if err := f.checkLaterEpoch(ctx); err != nil {
 			return err
@@ -51,6 +53,16 @@ func (f *Follower) approachEnd(ctx context.Context, first bool) error {
 			return f.lost(format.SlotKey(f.lane, f.next()))
 		}
 	}
+}
+
+// Prepare asks the store what a seal would first have to, for a follower that must wait anyway. It reports whether the chain has moved on.
+func (f *Follower) Prepare(ctx context.Context) (advanced bool, err error) {
+	at, known := f.next(), len(f.ahead)
+	if err := f.approachEnd(ctx, true); err != nil {
+		return false, err
+	}
+	f.prepared = at
+	return f.next() != at || len(f.ahead) > known, nil
 }
 
 // followed reports whether the epoch's owner has made this follower offers.
@@ -112,7 +124,7 @@ func (f *Follower) checkLaterEpoch(ctx context.Context) error {
 
 // lost forgets what has been read, so that the object is seen if it is put back.
 func (f *Follower) lost(key string) error {
-	f.state = nil
+	f.state, f.prepared = nil, Nowhere
 	clear(f.ahead)
 	return format.InObject(key, errLost)
 }
