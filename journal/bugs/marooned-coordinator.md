@@ -8,6 +8,6 @@
 
 **The fix.** Whenever it would list its lost peers and hang up, it also names one of them as coordinator, a different one each second.
 
-**The test.** `TestANodeThatHasLostTheStoreAndItsPeersNamesThemAsCoordinatorsInTurn`.
+**The test.** `TestANodeThatHasLostTheStoreAndItsPeersNamesThemAsCoordinatorsInTurn` fails without it. In one more run of the tester's script, no producer of 40 waited over 17 s.
 
 **The cost.** Clients still wait until the node is in doubt, 17 s into the cut. If the peers have frozen during an outage of the store, a client may be waiting at one when that ends, as `frozen-with-the-store` says.

@@ -16,8 +16,10 @@ func TestAnAppendThatWasAlreadyLateWaitsThreeSecondsForANewOwner(t *testing.T) {
 		r.wait(timing.Tick)
 	}
 	r.wantTold(errUnanswered)
+	r.core.Broken(r.owners[alice].link)
+	r.owners[alice].silent = true
 	r.follow(routes{})
-	if r.wait(2 * time.Second); r.sent[0].Err != nil && r.sent[0].Err != errUnanswered {
+	if r.wait(2 * time.Second); r.sent[0].answers > 0 {
 		known.Shows(t, "held-from-arrival", "2 s after the owner went, it has been refused: %v", r.sent[0].Err)
 	}
 }
