@@ -9,6 +9,9 @@
 **The fix.** On librdkafka's connections, a request for one end of one partition waits for the one for the other end before it, and gets its error ([02_list_offsets_watermarks.go](../../internal/kafka/api/02_list_offsets_watermarks.go)).
 A consumer also asks for one end alone. So a new request for the earliest forgets those that have been answered, or their errors would fail a call long after the fault.
 
+At first a request passed on only its own error. A review showed that the earliest could then inherit one from a lone request for the latest, and the latest behind it succeed, which is this very bug.
+`TestAnErrorThatTheFirstWatermarkInheritsGoesToTheSecondToo` has that.
+
 **The cost.** A lone request for the latest is refused once, if the last for that partition was for the earliest, and failed.
 
 **The test.** `TestLibrdkafkaIsRefusedTheSecondWatermarkIfItWasRefusedTheFirst`.

@@ -36,7 +36,7 @@ The proof shows that a copy may not be acknowledged. We had wrongly concluded th
 
 So the first batch of a producer's new epoch waits while the owner compares its first event with that producer's stored ones, by key, value, headers and timestamp ([resent.go](../../internal/log/producers/resent.go)).
 The first event is enough, since stored events come before the others, however the batches are cut. A match fails the batch. Java and librdkafka then begin yet another epoch with their next event, and so on until one is new.
-A refusal changes no state, and the comparison reads the log, so it holds at any later owner and changes no format.
+A refusal changes nothing that is stored, and the comparison reads the log, so it holds at any later owner and changes no format.
 
 The entry says where the last five batches are. The index by time spares the read of any that is older than the event, so a new event usually costs no get. The owner goes further back only if all five were begun no earlier than the event.
 
@@ -65,7 +65,9 @@ No producer ended, before or after, and no patient one had an error.
 **The cost.**
 
 - A producer that has given up on an event fails 8 to 20% more of them. Those are the copies, and any new events that share their batches.
-- A new event that begins an epoch is refused if it has the bytes and the millisecond of a recent one. A producer that sends only one event, with one fixed timestamp, must be replaced once it has given up.
+- A new event that begins an epoch is refused if it has the bytes and the millisecond of a recent one.
+  At first that had no end: an independent test sent "+1" with each day's date, and after one event that was too large all were refused. So an owner now lets a producer in after 32 different batches in a row have matched, and goes on doing so until it has had no match for 15 minutes.
+  A client that hears its refusals is rid of its copies long before. `TestAProducerThatRepeatsOneEventWithOneTimestampGetsPastItsRefusals` has that.
 - If its last batches have left the log, new events that are dated in the 5 s before the last of those was stored are refused too.
 - A new epoch waits for its predecessor's batches to be committed, and for up to five gets. It gets a timeout while those cannot be read.
 
@@ -79,4 +81,5 @@ No producer ended, before or after, and no patient one had an error.
 - Five later batches have been stored, and timestamps do not rise, so that the search ends too soon.
 
 To refuse every epoch that cannot be compared would close both. It would also stop, for good, any producer that has once given up, in each partition where its events have expired. A range of timestamps in each entry would narrow the first, for 16 more bytes in 80, and is left to try.
+Copies also pass if their producer has been let in for repeating itself, or has begun 32 epochs without hearing a refusal.
 A client that has used up its 32,767 epochs takes a new id, and its copies are not recognised then.

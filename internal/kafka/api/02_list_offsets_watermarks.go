@@ -20,7 +20,7 @@ type watermark struct {
 	topic     string
 	partition int32
 	timestamp int64
-	// code is its own outcome, and is set before answered is closed.
+	// code is what its client is told, and is set before answered is closed.
 	code     int16
 	answered chan struct{}
 }
@@ -81,8 +81,7 @@ func (s *Server) startListOffsets(c *call, req *kmsg.ListOffsetsRequest) {
 	startTimed(s, c, req, seekTimeout, func(s *Server, ctx context.Context, req *kmsg.ListOffsetsRequest) kmsg.Response {
 		resp := s.listOffsets(ctx, req).(*kmsg.ListOffsetsResponse)
 		answer := &resp.Topics[0].Partitions[0]
-		w.code = answer.ErrorCode
-		close(w.answered)
+		own := answer.ErrorCode
 		for i := 0; i < len(firsts) && answer.ErrorCode == 0; i++ {
 			select {
 			case <-firsts[i].answered:
@@ -92,7 +91,8 @@ func (s *Server) startListOffsets(c *call, req *kmsg.ListOffsetsRequest) {
 				answer.ErrorCode = firsts[i].code
 			}
 		}
-		if answer.ErrorCode != w.code {
+		w.code = answer.ErrorCode
+		if close(w.answered); w.code != own {
 			answer.Offset, answer.Timestamp, answer.LeaderEpoch = -1, -1, -1
 			s.countAsker(c.client().Asker(), 0)
 		}

@@ -13,6 +13,7 @@ import (
 	"driftlog/internal/auth"
 	"driftlog/internal/format"
 	"driftlog/internal/log/lane"
+	"driftlog/internal/timing"
 )
 
 const logDirName = "/store"
@@ -31,6 +32,18 @@ func (s *Server) describeLogDirs(ctx context.Context, req *kmsg.DescribeLogDirsR
 	if denied != nil {
 		return &kmsg.DescribeLogDirsResponse{ErrorCode: errClusterDenied.Code}
 	}
+	dir := s.logDir(ctx, finder, req)
+	for dir.ErrorCode != 0 { // a partition may be changing hands, or its topic be new or just deleted
+		if sleep(ctx, timing.Brief); ctx.Err() != nil {
+			break
+		}
+		dir = s.logDir(ctx, finder, req)
+	}
+	return &kmsg.DescribeLogDirsResponse{Dirs: []kmsg.DescribeLogDirsResponseDir{dir}}
+}
+
+// logDir has an error if a partition would be in no node's answer, or the sum of the others would pass for the total.
+func (s *Server) logDir(ctx context.Context, finder *topicFinder, req *kmsg.DescribeLogDirsRequest) kmsg.DescribeLogDirsResponseDir {
 	dir := kmsg.NewDescribeLogDirsResponseDir()
 	dir.Dir = logDirName
 	questions := lookups{finder: finder}
@@ -39,12 +52,18 @@ func (s *Server) describeLogDirs(ctx context.Context, req *kmsg.DescribeLogDirsR
 	for _, topic := range s.backend.Topics.AllTopics() {
 		for index := range topic.Partitions() {
 			_, asked := slices.BinarySearch(wanted[topic.Name], index)
-			if (req.Topics != nil && !asked) || !s.owns(format.Partition{Topic: topic.ID, Index: index}) {
+			if req.Topics != nil && !asked {
+				continue
+			}
+			if owner, _, owned := s.backend.Routes.Leader(format.Partition{Topic: topic.ID, Index: index}); !owned {
+				dir.ErrorCode = kerr.KafkaStorageError.Code
+				continue
+			} else if owner.ID != s.backend.Routes.Self().ID {
 				continue
 			}
 			questions.ask(topic.Name, index, size, func(answer lane.Lookup, code int16) {
 				if code != 0 {
-					dir.ErrorCode = kerr.KafkaStorageError.Code // or the sum of the others would pass for the total
+					dir.ErrorCode = kerr.KafkaStorageError.Code
 					return
 				}
 				addSize(&dir, topic.Name, index, answer.Bytes)
@@ -52,7 +71,7 @@ func (s *Server) describeLogDirs(ctx context.Context, req *kmsg.DescribeLogDirsR
 		}
 	}
 	questions.answerAll(ctx)
-	return &kmsg.DescribeLogDirsResponse{Dirs: []kmsg.DescribeLogDirsResponseDir{dir}}
+	return dir
 }
 
 // askedPartitions are sorted. A request with null for its topics asks for all.

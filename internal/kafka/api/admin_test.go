@@ -106,7 +106,7 @@ func TestSettingsAreChangedAndDescribed(t *testing.T) {
 
 func TestLogDirsGiveTheSizesOfTheNodesOwnPartitions(t *testing.T) {
 	s := startTCP(t)
-	s.fake.change(func() { s.fake.moved[events(1)] = true })
+	s.fake.change(func() { s.fake.moved[events(1)], s.fake.settled = true, true })
 	describe := func(topics ...kmsg.DescribeLogDirsRequestTopic) kmsg.DescribeLogDirsResponseDir {
 		return ask[*kmsg.DescribeLogDirsResponse](s.dial(), &kmsg.DescribeLogDirsRequest{Version: 4, Topics: topics}).Dirs[0]
 	}

@@ -79,7 +79,9 @@ type Owner struct {
 	clients order.Clients
 	broken  broken
 	reuses  reuses
-	parts   parts
+	// resenders are for [Owner.repeatsItself].
+	resenders map[producerOf]resender
+	parts     parts
 	// now is the time of the present step, and arrivedAt when a partition last came to this owner.
 	now, arrivedAt time.Duration
 	gates

@@ -7,13 +7,53 @@ import (
 	"driftlog/internal/log/producers"
 )
 
+const (
+	// mostResent is how many different batches of a producer are refused in a row. Each refusal that it hears rids it of one batch of
+	// copies, and it has five or so. One that goes on matching is repeating itself, timestamps and all, and would never get past.
+	mostResent = 32
+	// repeaterMemory is how long after its last match such a producer is still let in. A refusal
+	// in one partition raises its epoch in all, so they would otherwise keep each other refused.
+	repeaterMemory = 15 * time.Minute
+	// maxResenders bounds an owner's memory of them. To forget one only has it refused for longer.
+	maxResenders = 1 << 12
+)
+
+// A resender is a producer that has been refused since it stored the batch at an offset.
+type resender struct {
+	since   int64
+	last    producers.BatchName
+	batches int
+	// letInUntil is set once it has passed mostResent.
+	letInUntil time.Duration
+}
+
+// repeatsItself counts a batch that has matched, and reports whether it is past the most that can be copies.
+func (o *Owner) repeatsItself(a *Append, r *producers.Recall) bool {
+	known, has := o.resenders[a.producer()]
+	if o.resenders == nil || !has && len(o.resenders) == maxResenders {
+		o.resenders = map[producerOf]resender{}
+	}
+	if known.since != r.Entry.Offset {
+		known = resender{since: r.Entry.Offset, letInUntil: known.letInUntil}
+	}
+	if r.Batch != known.last && r.Batch.Epoch >= known.last.Epoch {
+		known.last, known.batches = r.Batch, known.batches+1
+	}
+	repeats := known.batches > mostResent || o.now < known.letInUntil
+	if repeats {
+		known.letInUntil = o.now + repeaterMemory
+	}
+	o.resenders[a.producer()] = known
+	return repeats
+}
+
 // mayBeResent reports whether the batch could be the first of an epoch that its producer has raised by itself.
 func (a *Append) mayBeResent() bool {
 	return a.Batch.BaseSequence() == 0 && a.Batch.ProducerEpoch() > 0 && a.TransactionalID == "" && !a.OnlyRetry
 }
 
 // beginsAfresh reports whether the first batch of a producer's new epoch is known to repeat nothing that its last epoch has stored.
-// If not, it sees to the answer. A refusal changes no state, so each later try and each later epoch is compared with the same batches, at any owner.
+// If not, it sees to the answer. A refusal leaves the producer's entry as it is, so each later try and each later epoch is compared with the same batches, at any owner.
 func (o *Owner) beginsAfresh(c *cursor, a *Append, last *format.Producer, spill format.SpillRef) bool {
 	switch r := a.recalled; {
 	case last.Offset >= c.committed.End: // the log has only what is committed
@@ -25,6 +65,9 @@ func (o *Owner) beginsAfresh(c *cursor, a *Append, last *format.Producer, spill 
 	case r.Err != nil:
 		o.Answer(a.doubtful(ErrUnrecalled))
 	case r.Comparison.Resent: // which a zombie may say too
+		if o.repeatsItself(a, r) {
+			return true
+		}
 		o.Answer(a.outcome(ErrResent))
 	default:
 		return true

@@ -166,6 +166,22 @@ func TestANewEpochMayBeginWithTheSameBytesAtALaterTimeAndReadsNothing(t *testing
 	s.wantOffset(second, 8)
 }
 
+func TestAProducerThatRepeatsOneEventWithOneTimestampGetsPastItsRefusals(t *testing.T) {
+	s, h := newStage(t), hasty{}
+	owner := s.found()
+	h.store(owner, "A")
+	for range 2 * mostResent { // it hears none of these
+		s.wantError(h.send(owner, 1, 0, "A"), ErrResent)
+	}
+	for epoch := range int16(mostResent) {
+		s.wantError(h.send(owner, 1+epoch, 0, "A"), ErrResent)
+	}
+	s.wantOffset(h.send(owner, mostResent+1, 0, "A"), 1)
+	s.wantOffset(h.send(owner, mostResent+2, 0, "A"), 2)
+	owner.Owner.now += repeaterMemory
+	s.wantError(h.send(owner, mostResent+3, 0, "A"), ErrResent)
+}
+
 func TestANewEpochIsLeftInDoubtWhileTheLogCannotBeRead(t *testing.T) {
 	s, h := newStage(t), newHasty()
 	owner := s.found()

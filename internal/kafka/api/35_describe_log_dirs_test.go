@@ -1,0 +1,24 @@
+package api
+
+import (
+	"testing"
+	"time"
+
+	"github.com/twmb/franz-go/pkg/kerr"
+	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"driftlog/internal/format"
+)
+
+func TestLogDirsAwaitAPartitionThatHasNoOwnerOrFail(t *testing.T) {
+	inVirtualTime(t, Config{}, func(t *testing.T, s *testServer) {
+		req := &kmsg.DescribeLogDirsRequest{Version: 4}
+		s.fake.change(func() { s.fake.ownerless = map[format.Partition]bool{events(1): true} })
+		expectCode(t, "with no owner", ask[*kmsg.DescribeLogDirsResponse](s.dial(), req).Dirs[0].ErrorCode, kerr.KafkaStorageError)
+
+		time.AfterFunc(time.Second, func() { s.fake.change(func() { clear(s.fake.ownerless) }) })
+		if dir := ask[*kmsg.DescribeLogDirsResponse](s.dial(), req).Dirs[0]; dir.ErrorCode != 0 || len(dir.Topics[0].Partitions) != 4 {
+			t.Errorf("once it has one: %+v", dir)
+		}
+	})
+}

@@ -1,0 +1,15 @@
+# DescribeLogDirs left partitions out
+
+**Who found it.** An independent test of clients.
+
+**How it showed.** In a rolling restart, Java's admin client got the sizes of some of a topic's partitions, and no error. While other topics were made and deleted, it got KAFKA_STORAGE_ERROR.
+
+**The cause.** Each node lists the partitions that it owns, so one that was between owners was in no answer. And a node gave the error at the first size that it could not find.
+
+**The fix.** A node tries again for up to 3.5 s while any partition that was asked for has no owner or no size. Then it gives that error.
+
+**The cost.** That wait.
+
+**The test.** `TestLogDirsAwaitAPartitionThatHasNoOwnerOrFail`.
+
+**What is left.** A partition that moves between two nodes' answers can be in neither, since each answer is true when it is given.
