@@ -214,6 +214,8 @@ T transactions, H a hang, S security, M memory, P a promise of time, and C a tes
 | [empty-watermarks](empty-watermarks.md) | librdkafka was told that a partition was empty |
 | [settings-not-asked-again](settings-not-asked-again.md) | One node's short fault ended a starting Kafka Connect worker |
 | [reframed-get](reframed-get.md) | Part of an object was taken for the whole (open in part) |
+| [short-log-dirs](short-log-dirs.md) | DescribeLogDirs left partitions out |
+| [offsets-out-of-retries](offsets-out-of-retries.md) | franz-go ran out of retries for a transaction's offsets (open) |
 | [lost-spill](lost-spill.md) | A retry was stored again after its producer's spill was lost |
 | [late-retries-and-foreign-ids](late-retries-and-foreign-ids.md) | Retries of deleted batches, and appends under another's producer id (open in part) |
 | [kafkajs-overlapping-sends](kafkajs-overlapping-sends.md) | The refusal after an abort reorders KafkaJS's sends, and fails old Sarama's (open) |
