@@ -150,7 +150,7 @@ func (n *Node) assemble(ctx context.Context) error {
 	n.producerIDs = catalog.NewProducerIDs(store.Dated(n.store, n.store.Latest))
 	n.lanes = n.laneConfig(ctx)
 	n.shards = shard.NewHost(shard.Config{
-		StoreTime: n.store.Time, Skew: n.store.Skew, MaxBytes: int(n.config.memory().Groups), Logger: n.logger,
+		StoreTime: n.store.Time, Skew: n.store.Skew, Steady: n.store.Steady, MaxBytes: int(n.config.memory().Groups), Logger: n.logger,
 		Elsewhere: n.shardsElsewhere,
 	})
 	n.assembleTenants()

@@ -11,5 +11,7 @@ It now has two sides. A peer of commit 5b3c11be still bears out a store that is 
 
 **The tests.** `TestADateThatIsALittleOffAtTheStartEndsNothingEarlyOnItsWayBack`, `TestANodeThatStartsWhileTheStoreIsALittleBehindStampsNothingEarly` and `TestASlowFirstAnswerIsNoSkew`.
 
-**The cost.** Where no machine is within 3 s of the store, things expire late by the difference, and nodes warn. Transactions are then timed by their coordinators' count, to which a takeover or downtime adds.
-Dating them by the later clock was weighed: after a brief jump ahead that date would be carried on for over an hour.
+**The cost.** Where no machine is within 3 s of the store, things expire late by the difference, and nodes warn.
+
+At first such a skew also had transactions timed by their coordinators' count alone. In an independent test, one of 40 s then lasted 80 across downtime.
+Under a small skew with no jump, they are now dated by the later clock and timed by the earlier: `TestADeadlineOutlivesDowntimeWhileTheClocksAreALittleApart`.

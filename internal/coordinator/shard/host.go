@@ -27,6 +27,8 @@ type Config struct {
 	StoreTime func() time.Time
 	// Skew goes with it. Nil means none.
 	Skew func() store.Skew
+	// Steady is as in [Time]. Nil means never.
+	Steady func() bool
 	// MaxBytes bounds the records of all shards together. With 0 only each shard has a bound.
 	MaxBytes int
 	// Elsewhere is the other hosts' [Host.Sizes], as last heard. With nil only the open shards count.
@@ -121,6 +123,7 @@ func (h *Host) now() Time {
 	now := Time{Store: h.config.StoreTime()}
 	if h.config.Skew != nil {
 		now.Skew = h.config.Skew()
+		now.Steady = now.Skew != 0 && h.config.Steady != nil && h.config.Steady()
 	}
 	return now
 }

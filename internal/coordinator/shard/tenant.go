@@ -34,6 +34,8 @@ type Time struct {
 	Store time.Time
 	// Skew is how wrong that may be.
 	Skew store.Skew
+	// Steady says that there is a skew, which is small and comes of no jump.
+	Steady bool
 }
 
 // Every is true once in each interval, for all of a host's shards at once. What they write then shares a put.

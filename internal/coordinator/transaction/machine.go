@@ -50,8 +50,9 @@ type machine struct {
 
 	// now is this owner's ticks, without its pauses. The next owner carries a deadline over by the store's clock.
 	now time.Duration
-	// storeTime is zero if it is unknown or has a skew. Ids are stamped with latest and expire by earliest, which are zero only if it is unknown.
+	// storeTime is zero if it is unknown or has a skew that is not steady. Ids are stamped with latest and expire by earliest, which are zero only if it is unknown.
 	storeTime, earliest, latest time.Time
+	skew                        store.Skew
 	// dated is the store's time as it was known at datedAt, by [Config.Now].
 	dated, datedAt time.Time
 	// undated says that some part may be.
@@ -170,11 +171,13 @@ func (m *machine) date() time.Time {
 // noteDate also gives up a date that must have been wrong.
 func (m *machine) noteDate(now shard.Time) {
 	m.storeTime, m.earliest, m.latest = now.Store, now.Skew.Earliest(now.Store), now.Skew.Latest(now.Store)
-	if now.Skew != 0 {
+	if now.Steady {
+		m.storeTime = m.latest
+	} else if now.Skew != 0 {
 		m.storeTime = time.Time{}
 	}
-	if ahead := m.date().Sub(m.storeTime); ahead <= 0 || ahead > MaxTimeout {
-		m.dated, m.datedAt = m.storeTime, m.config.Now()
+	if ahead := m.date().Sub(m.storeTime); ahead <= 0 || ahead > MaxTimeout || now.Skew != m.skew {
+		m.dated, m.datedAt, m.skew = m.storeTime, m.config.Now(), now.Skew
 	}
 }
 
@@ -229,7 +232,7 @@ func (t *id) timeRun(e *enlistment) time.Duration {
 
 // timeLeft goes by the store's clock, whose dates are rounded down.
 func (t *id) timeLeft(e *enlistment) time.Duration {
-	age := t.machine.storeTime.Sub(time.UnixMilli(e.since).Add(store.DateGrain))
+	age := t.machine.earliest.Sub(time.UnixMilli(e.since).Add(store.DateGrain))
 	return t.timeout - min(max(age, 0), t.timeout)
 }
 

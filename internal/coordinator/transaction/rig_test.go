@@ -110,6 +110,7 @@ func (r *rig) takeOver() (zombie owner) {
 	}
 	host := shard.NewHost(shard.Config{
 		Skew:      func() store.Skew { return r.skew },
+		Steady:    func() bool { return time.Duration(r.skew).Abs() <= store.MaxDateAge },
 		StoreTime: r.storeTime,
 		MaxBytes:  r.maxBytes, Logger: slog.New(slog.DiscardHandler),
 	})

@@ -48,6 +48,12 @@ func (d *Driver) Skew() store.Skew {
 	return 0
 }
 
+// Steady is [remote.ClockCheck.Steady].
+func (d *Driver) Steady() bool {
+	b, has := d.bucket.(dated)
+	return !has || b.Clock().Steady()
+}
+
 // BearOut takes the Time of a node that has no skew. If that is the same as this one's, it is this machine's clock that is wrong.
 func (d *Driver) BearOut(theirs time.Time) {
 	if b, has := d.bucket.(dated); has {

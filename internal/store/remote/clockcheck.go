@@ -208,6 +208,13 @@ func (c *ClockCheck) Skew() store.Skew {
 	return cmp.Or(ahead, behind)
 }
 
+// Steady reports whether any skew is only a small difference that the clocks have had all along.
+func (c *ClockCheck) Steady() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.lead == 0 && !isLarge(c.skew)
+}
+
 // uncertainty joins the skew with a jump since. The date is held against both the machine's clock and what it was before, so it may be off either way.
 func (c *ClockCheck) uncertainty() (behind, ahead store.Skew) {
 	if isLarge(c.skew) {
