@@ -96,7 +96,7 @@ func (c *Catalog) readPast(ctx context.Context, from int64, count int, visit fun
 }
 
 // firstLeaderEpoch keeps a topic's leader epochs apart from those of its deleted namesakes, since a consumer knows a log only by its name
-// and epochs. It is 0 if no name of its class has been deleted. Lower epochs tell two logs apart as well as higher ones, so the ranges wrap around.
+// and epochs. It is 0 if no name of its class has been deleted. The ranges wrap around: at a lower epoch, a consumer goes by its auto.offset.reset.
 func (s *Snapshot) firstLeaderEpoch(name string) int32 {
 	const ranges, epochsPerRange = 100_000, 10_000
 	deletedBy := s.deletedBy[format.NameClass(name)]

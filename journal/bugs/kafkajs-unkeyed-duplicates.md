@@ -6,7 +6,7 @@ If the retry puts other events under sequences that are stored, the `send` fails
 **The cause** is in the client (2.2.4). It runs its partitioner at each attempt (`producer/sendMessages.js`), and that deals such events in turn, by a counter that never goes back.
 So the retry has them in other partitions, with those partitions' sequences and with new timestamps. Kafka stores them twice too.
 
-**No server can tell.** Take two histories of a topic with two partitions. In both, a producer sends event E to partition 0 at sequence 0, and its node stores it, sends an ack and dies.
+**No one request tells.** Take two histories of a topic with two partitions. In both, a producer sends event E to partition 0 at sequence 0, and its node stores it, sends an ack and dies.
 In both, the producer then asks another node for Metadata, and sends it E for partition 1 at sequence 0.
 
 1. The ack was lost with its connection. The second E is the first one again.
@@ -31,15 +31,18 @@ One that comes to the same partition again is taken, since its application has c
 
 In a trial with the real client and eight partitions, a node was killed before its ack was read. Before, both events of that send were stored twice, and two later sends failed as out of order. Now all were stored once, with no error.
 
-**The cost.** Such a request waits for one more round trip to the store, and is refused if an owner of the topic stays silent for 5 s. The client has five retries, so a send that needs more to come round fails, though it is stored.
-That can also befall a new send whose events equal the last one's, just after a fault.
+**The first form did harm.** It compared a batch with every partition's last, and always asked for a retry. In an independent test with 24 partitions and 20 distinct values, one kill stalled 8 to 13 of 20 producers for over 10 s, and failed their sends.
+Now only the five partitions count from which a retry could have come. A producer two of whose last batches are alike is not compared at all. And if five retries cannot bring the batch round, the send fails at once, with UNKNOWN_SERVER_ERROR.
+
+**The cost.** Such a request waits for one more round trip to the store, and is refused if an owner of the topic stays silent for 5 s. Coming round takes the client up to 10 s of its own pauses.
+On more than five partitions, a send that was stored twice and succeeded is now mostly stored once and fails. Just after a fault, so can a new send whose events equal those of one of the last five.
 
 **What is left.**
 
 - A connection that merely breaks, or a node that has started since the failure. The same bytes come from a producer that connects for each send of one value, and comparing those would fail sends with nothing wrong.
 - A later send that is acknowledged before the retry. Comparing for longer would keep refusing a producer that has few distinct values.
-- A batch that mixes keyed and unkeyed events, since a retry parts them, and a partition whose last batch has the same events anyway.
+- A batch that mixes keyed and unkeyed events, since a retry parts them, and a producer that often repeats itself anyway.
 - An owner of an earlier build, which tells no digest.
 
-**Tests.** `TestAnEventThatKafkaJSDealsAgainAfterAFaultIsStoredOnce` and `TestANewEventOfKafkaJSThatIsLikeTheLastIsStored`.
+**Tests.** `TestKafkaJSOnManyPartitionsIsRefusedAtOnceAndOnlyWhatCouldBeARetry`, `TestAnEventThatKafkaJSDealsAgainAfterAFaultIsStoredOnce` and `TestANewEventOfKafkaJSThatIsLikeTheLastIsStored`.
 `TestAnEventThatKafkaJSDealsAgainAfterABrokenConnectionIsStoredOnce` is expected to fail. It replaces a test of one lane, which no fix at the front could pass.

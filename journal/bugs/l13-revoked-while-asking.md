@@ -76,6 +76,8 @@ Refusing it then too would also refuse a member that seeks back on purpose. That
 Any other offset below the group's gets OFFSET_OUT_OF_RANGE, in a transaction too. The tests are `TestAMemberThatWasRevokedWhileAskingMovesBackOnlyItsOwnCommits` and `TestAClassicMemberWhoseWaitAnExpulsionCutShortMovesNoCommitBack`. It was not run with the real client, whose race needs a shared core.
 The cost falls on such a member if it seeks back on purpose: its commits fail until it has caught up, or has been restarted.
 
+An independent review found that an expulsion also marked a member whose whole wait had been granted, up to 30 s before. That is mended, and the second test has the case.
+
 It leaves three things. The application is still given the stray events. A new coordinator has forgotten the member's past. And a question that nobody reports marks no member:
 to mark all that lose a partition before committing in it would take in the first member of nearly every new group, and refuse its seeks with no fault.
 

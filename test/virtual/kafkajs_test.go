@@ -28,7 +28,7 @@ type dialect struct {
 
 var kafkaJS, oldSarama = dialect{"", 6, 2, 1}, dialect{"sarama", 7, 1, 0}
 
-const dealtPartitions = 3
+const dealtPartitions, manyPartitions = 3, 24
 
 // A mimic is an idempotent producer with one connection to each node, for all its requests, as KafkaJS and old Sarama have.
 type mimic struct {
@@ -40,7 +40,7 @@ type mimic struct {
 	txnID     *string
 	id        int64
 	epoch     int16
-	sequences [dealtPartitions]int32
+	sequences [manyPartitions]int32
 }
 
 func startMimic(t *testing.T, c *virtual.Cluster, d dialect, txnID *string) *mimic {
@@ -264,4 +264,32 @@ func TestASendOfKafkaJSDoesNotOvertakeOneThatMetADeadNode(t *testing.T) {
 			known.Shows(t, "kafkajs-overlapping-sends", "the first is stored behind the second")
 		}
 	})
+}
+
+func TestKafkaJSOnManyPartitionsIsRefusedAtOnceAndOnlyWhatCouldBeARetry(t *testing.T) {
+	for name, test := range map[string]struct {
+		values int
+		next   string
+		want   error
+	}{
+		"a retry":                    {manyPartitions, "23", kerr.UnknownServerError},
+		"like an event of long ago":  {manyPartitions, "9", nil},
+		"a producer with few values": {20, "3", nil},
+	} {
+		t.Run(name, func(t *testing.T) {
+			virtual.Run(t, func(t *testing.T, c *virtual.Cluster) {
+				m := startMimic(t, c, kafkaJS, nil)
+				_, err := c.Client().Admin().UpdatePartitions(t.Context(), manyPartitions, "payments")
+				m.must(err)
+				time.Sleep(30 * time.Second)
+				for i := range manyPartitions {
+					m.send(int32(i), 0, strconv.Itoa(i%test.values))
+				}
+				m.loseLeader((*virtual.Node).Kill)
+				if err := m.produce(0, test.next); err != test.want {
+					t.Errorf("it gets %v, want %v", err, test.want)
+				}
+			})
+		})
+	}
 }

@@ -34,7 +34,7 @@ type settling struct {
 	gainedAt, settledAt, giveUpAt time.Duration
 	// askedAt is the last of an unbroken run of signs, since it gained, that it is asking for its commits.
 	askedAt time.Duration
-	// wantedUntil is what settledAt would be by those signs, if the wait had no end.
+	// wantedUntil is what settledAt would be if the wait had no end.
 	wantedUntil time.Duration
 }
 
@@ -86,6 +86,9 @@ func (w *watch) cutWaitShort() {
 	if w.giveUpAt == 0 {
 		return
 	}
+	if w.wantedUntil <= min(w.giveUpAt, w.group.machine.now) {
+		w.wantedUntil = 0 // it has had all the time that it asked for
+	}
 	end := w.gainedAt + max(settlingTime, time.Duration(w.trips)*w.group.machine.storeLatency())
 	w.settledAt, w.giveUpAt, w.cutShort = min(w.settledAt, end), min(w.giveUpAt, end), true
 	if w.stored.settlesBy != 0 {
@@ -117,6 +120,9 @@ func (s *settling) settledBy(m *machine) time.Duration {
 
 // settlesIn goes by the slowest that it has seen the store since the gain.
 func (s *settling) settlesIn(m *machine) time.Duration {
+	if m.now < s.giveUpAt && m.now <= s.settledAt {
+		s.wantedUntil = max(s.wantedUntil, s.gainedAt+time.Duration(s.trips)*m.storeLatency())
+	}
 	s.settledAt = s.settledBy(m)
 	return max(s.settledAt-m.now, 0)
 }

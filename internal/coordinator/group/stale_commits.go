@@ -57,9 +57,7 @@ var errStray = kerr.OffsetOutOfRange
 
 // noteRevocation is for when the member is told to give partitions up.
 func (w *watch) noteRevocation() {
-	m := w.group.machine
-	wantedUntil := max(w.wantedUntil, w.gainedAt+time.Duration(w.trips)*m.storeLatency())
-	if w.giveUpAt != 0 && wantedUntil > w.giveUpAt && m.now < wantedUntil+maxSettlingTime && w.ownCommits == nil {
+	if w.wantedUntil > w.giveUpAt && w.group.machine.now < w.wantedUntil+maxSettlingTime && w.ownCommits == nil {
 		w.ownCommits = map[format.Partition]int64{}
 	}
 }

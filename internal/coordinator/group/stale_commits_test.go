@@ -37,6 +37,7 @@ func TestAMemberThatWasRevokedWhileAskingMovesBackOnlyItsOwnCommits(t *testing.T
 		a.slow = true
 		wantEqual(r, []int{a.beat(), b.beat(), a.beat()}, []int{6, 0, 6})
 		r.latency = latency
+		wantEqual(r, a.beat(), 6)
 		r.pass(maxSettlingTime)
 		wantEqual(r, []int{a.beat(), a.beat(), b.beat()}, []int{3, 3, 3})
 		r.latency = 0
@@ -54,13 +55,13 @@ func TestAMemberThatWasRevokedWhileAskingMovesBackOnlyItsOwnCommits(t *testing.T
 }
 
 func TestAClassicMemberWhoseWaitAnExpulsionCutShortMovesNoCommitBack(t *testing.T) {
-	for asking, want := range map[bool]error{false: nil, true: errStray} {
+	for asksFor, want := range map[time.Duration]error{0: nil, 2 * time.Second: nil, sessionTimeout: errStray} {
 		r := newRig(t)
 		members := r.settlingCooperators()
 		survivor := members[0]
 		answer(r, r.commit(members[1], payments(0), 7))
-		for range sessionTimeout / time.Second {
-			if answer(r, r.heartbeat(survivor)); asking {
+		for second := range sessionTimeout / time.Second {
+			if answer(r, r.heartbeat(survivor)); second*time.Second < asksFor {
 				r.ReportAskers([]Asker{Client{ID: "client"}.Asker()})()
 			}
 			r.pass(time.Second)

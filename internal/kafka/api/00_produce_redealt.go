@@ -6,6 +6,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/twmb/franz-go/pkg/kerr"
+
 	"driftlog/internal/batch"
 	"driftlog/internal/catalog"
 	"driftlog/internal/format"
@@ -16,19 +18,22 @@ import (
 
 // A client that [compat.Request.DealsAfresh] gives events with no key to the next partitions at each attempt, so a retry has a stored batch in another partition, with that one's
 // sequence. After a fault, a request that repeats its producer's newest batch of another partition is refused, and may be sent again.
-// Once the turn comes back to that partition, the sequence tells a retry from new events.
+// Once the turn comes back to that partition, the sequence tells a retry from new events. If that would take too many retries, the send fails at once.
 
 const (
 	// redealTime is for how long after a fault a retry is looked for: that client's timeout, and all its pauses.
 	redealTime = time.Minute
 	// redealPatience is for the owners to answer. It outlasts a takeover.
 	redealPatience = 5 * time.Second
+	// stockRetries is how often that client repeats a send.
+	stockRetries = 5
 	// maxRedeals is how many refusals a connection remembers.
 	maxRedeals = 64
 )
 
 var (
 	errRedealt    = compat.Refuse(compat.CodeInDoubt, "this producer has just stored the same events in another partition")
+	errDealtAway  = compat.Refuse(kerr.UnknownServerError.Code, errRedealt.Error()) // final, and does not say "not stored"
 	errUncompared = compat.Refuse(compat.CodeInDoubt, "these events may have been stored in a partition whose owner does not answer")
 )
 
@@ -85,29 +90,63 @@ func (p *produce) mayBeRedealt(c *call) bool {
 func (p *produce) checkRedealt(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, redealPatience)
 	defer cancel()
-	r, s := &p.conn.redeals, p.conn.server
 	for ref, partitions := range p.eachTopic {
-		var newest []uint32
-		topic := s.cachedTopic(*ref)
+		var dealt []*lane.Append
+		topic := p.conn.server.cachedTopic(*ref)
 		for i := range partitions {
-			a := partitions[i].Append
-			if a == nil || !partitions[i].keyless || !hasPartition(topic, a.Partition.Index) || topic.Partitions() == 1 {
-				continue
+			if a := partitions[i].Append; a != nil && partitions[i].keyless && hasPartition(topic, a.Partition.Index) {
+				dealt = append(dealt, a)
 			}
-			if newest == nil {
-				if newest = s.newestDigests(ctx, topic, a.Batch); newest == nil {
-					return errUncompared
-				}
-			}
-			// A batch that comes to one partition twice is not being dealt: the application has chosen that one.
-			dealt := redeal{a.Partition, a.Digest}
-			if newest[a.Partition.Index] != a.Digest && slices.Contains(newest, a.Digest) && !slices.Contains(r.refused, dealt) {
-				r.refused = append(r.refused[max(0, len(r.refused)+1-maxRedeals):], dealt)
-				return errRedealt
-			}
+		}
+		if len(dealt) == 0 || topic.Partitions() == 1 {
+			continue
+		}
+		newest := p.conn.server.newestDigests(ctx, topic, dealt[0].Batch)
+		if newest == nil {
+			return errUncompared
+		}
+		if err := p.conn.redeals.judge(dealt, newest); err != nil {
+			return err
 		}
 	}
 	return nil
+}
+
+// judge takes one topic's batches. Each attempt moves them on by as many partitions as they have events.
+func (r *redeals) judge(dealt []*lane.Append, newest []uint32) error {
+	if repeatsItself(newest) {
+		return nil
+	}
+	partitions, step := len(newest), 0
+	for _, a := range dealt {
+		step = (step + int(a.Batch.Count())) % partitions
+	}
+	for _, a := range dealt {
+		index, this := int(a.Partition.Index), redeal{a.Partition, a.Digest}
+		// A batch that comes to one partition twice is not being dealt: the application has chosen that one.
+		if newest[index] == a.Digest || slices.Contains(r.refused, this) {
+			continue
+		}
+		stored, refusal := false, errDealtAway
+		for retries := 1; retries <= stockRetries; retries++ {
+			moved := retries * step % partitions
+			if stored = stored || newest[(index+partitions-moved)%partitions] == a.Digest; moved == 0 {
+				refusal = errRedealt
+			}
+		}
+		if stored {
+			r.refused = append(r.refused[max(0, len(r.refused)+1-maxRedeals):], this)
+			return refusal
+		}
+	}
+	return nil
+}
+
+// repeatsItself reports whether two of a producer's last batches are alike. That a third is like one of them then shows nothing.
+func repeatsItself(newest []uint32) bool {
+	known := slices.DeleteFunc(slices.Sorted(slices.Values(newest)), func(digest uint32) bool { return digest == 0 })
+	count := len(known)
+	return len(slices.Compact(known)) < count
 }
 
 // newestDigests has, for each of a topic's partitions, that of the last batch which b could be a retry of, or 0. It is nil unless every owner has answered.
