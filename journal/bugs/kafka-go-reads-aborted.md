@@ -4,7 +4,8 @@
 
 **The cause.** The client ignores a reply's list of aborts, and its Reader ignores the flag of a control batch.
 
-**The fix.** Its replies leave those batches out. It is known by ApiVersions v0 together with a sessionless Fetch v10, or with the session id -1, which its `Client` sends.
+**The fix.** Its replies leave those batches out. It is known by ApiVersions v0 together with the session id -1, which its `Client` sends, or with a sessionless Fetch v10 that follows ListOffsets v1 or has its default `client.id`.
+At first the Fetch alone sufficed, and a hand-written reader then waited for ever for a marker. A bare `Conn` with a name of its own that lists no offsets is not recognised.
 It moves only as far as it sees events, so it goes on asking for a hidden offset. The node reads on from there, and the connection remembers how far it has come.
 If only hidden batches are left, the reply says that the partition ends where the client stands. Its Reader takes any other empty reply for a broken connection.
 

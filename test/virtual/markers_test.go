@@ -178,9 +178,15 @@ func TestLibrdkafkaGetsTheLastMarkerOfATopicThatItHasNotSubscribedTo(t *testing.
 	})
 }
 
+func TestAnotherClientWithKafkaGosVersionsGetsEveryBatch(t *testing.T) {
+	virtual.Run(t, func(t *testing.T, c *virtual.Cluster) {
+		startReader(t, c, 0, 10).want(0, 10*time.Second, 8, 0, 1, 2, 3, 4, 5, 6, 7)
+	})
+}
+
 func TestKafkaGoIsTakenPastMoreHiddenBatchesThanAReplyHolds(t *testing.T) {
 	virtual.Run(t, func(t *testing.T, c *virtual.Cluster) {
-		r := startReader(t, c, 0, 10)
+		r := startReader(t, c, 0, 10, kgo.ClientID("reader@host (github.com/segmentio/kafka-go)"))
 		r.maxBytes = 1
 		for range 2 {
 			r.want(0, 10*time.Second, 8, 0, 4)

@@ -64,6 +64,7 @@ func seeksIn(req *kmsg.ListOffsetsRequest) (seeks int) {
 }
 
 func (s *Server) listOffsets(ctx context.Context, req *kmsg.ListOffsetsRequest) kmsg.Response {
+	callOf(ctx).conn.client.NoteListOffsets(req.Version)
 	resp := &kmsg.ListOffsetsResponse{Topics: make([]kmsg.ListOffsetsResponseTopic, len(req.Topics))}
 	questions := lookups{finder: s.newTopicFinder(ctx, auth.Describe)}
 	for i, topic := range req.Topics {

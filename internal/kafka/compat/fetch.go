@@ -24,6 +24,8 @@ type consumerState struct {
 	// skips are for [Fetch.Skip]. Anyone may read skipCount.
 	skips     map[format.Partition]*Skip
 	skipCount atomic.Int32
+	// listedAsKafkaGo is for [Conn.NoteListOffsets].
+	listedAsKafkaGo atomic.Bool
 }
 
 // FetchedAt is when the connection's last fetch was answered. It is 0 if there was none, or one is under way.

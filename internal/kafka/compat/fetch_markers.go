@@ -2,6 +2,7 @@ package compat
 
 import (
 	"iter"
+	"strings"
 	"time"
 
 	"driftlog/internal/batch"
@@ -37,10 +38,15 @@ type Skip struct {
 	mark    int64
 }
 
-// isKafkaGo goes by its greeting, which aiokafka shares, and by what no other client puts into a Fetch.
+// isKafkaGo must be true of no other client, since one that waits to pass a marker would wait for ever.
+// Its Reader lists offsets before it fetches, whatever its client.id. Its Client has a session id that no other sends.
 func (f *Fetch) isKafkaGo() bool {
-	return f.greetingVersion() == 0 && f.Sessionless && (f.Version == kafkaGoFetchVersion || f.SessionID < 0)
+	return f.greetingVersion() == 0 && f.Sessionless && (f.SessionID < 0 ||
+		f.Version == kafkaGoFetchVersion && (f.listedAsKafkaGo.Load() || strings.HasSuffix(f.ClientID, "(github.com/segmentio/kafka-go)")))
 }
+
+// NoteListOffsets is told the version of each.
+func (c *Conn) NoteListOffsets(version int16) { c.listedAsKafkaGo.Store(version == 1) }
 
 // HidesMarkers reports whether the fetch's reads have to go through Resume, Skip and Screen.
 func (f *Fetch) HidesMarkers() bool { return f.hidesMarkers }

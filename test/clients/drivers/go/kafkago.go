@@ -91,6 +91,7 @@ func (m *kafkaGoMember) read(ctx context.Context, assignment kafka.PartitionAssi
 	config := kafka.ReaderConfig{Brokers: m.brokers, Topic: m.topic, Partition: assignment.ID, ErrorLogger: log.Default()}
 	if m.settings["isolation.level"] == "read_committed" {
 		config.IsolationLevel = kafka.ReadCommitted
+		config.Dialer = &kafka.Dialer{ClientID: "reader", Timeout: kafka.DefaultDialer.Timeout} // so that its name does not give it away
 	}
 	reader := kafka.NewReader(config)
 	reader.SetOffset(assignment.Offset)
