@@ -239,6 +239,8 @@ T transactions, H a hang, S security, M memory, P a promise of time, and C a tes
 | [answers-kept-in-an-outage](answers-kept-in-an-outage.md) | Answers that nobody waited for were kept through an outage |
 | [ended-ca](ended-ca.md) | An open connection outlived its CA |
 | [names-not-text](names-not-text.md) | A name that was not UTF-8 crashed other clients' listings |
+| [marooned-coordinator](marooned-coordinator.md) | A node without the store and its peers kept Java's transactional producers |
+| [held-from-arrival](held-from-arrival.md) | An append that is already late is refused before the new owner comes (open) |
 | [decoy-salts](decoy-salts.md) | A stranger could tell which users exist |
 | [late-commit-at-deputy](late-commit-at-deputy.md) | A commit that a deputy had held replaced a later one |
 | [kafka-python-stops](kafka-python-stops.md) | kafka-python sends nothing after a delivery timeout |

@@ -52,4 +52,5 @@ Such a node refuses logins, once it is in doubt and has listed the lost brokers 
 In one run on two nodes, a login 20 s after the cut was refused, and all 27 clients of Java, librdkafka and franz-go were being served elsewhere 31 s after it.
 `TestANodeThatHasLostTheStoreAndItsPeersLeadsItsClientsAwayAndThenTakesNoLogin` shows it.
 
-**The cost.** A new client whose only bootstrap address is that node learns of no other. The last node alive in an outage of the store cannot tell that it is not cut off, and refuses logins too. An independent reading pointed out that the clients named above would then exit. A node that authenticates lists lost peers as soon as it gives up its work.
+**The cost.** A new client whose only bootstrap address is that node learns of no other. The last node alive in an outage of the store cannot tell that it is not cut off, and refuses logins too. An independent test restarted one node of two as an outage of 45 s began. Consumers of aiokafka and KafkaJS that started 30 s in exited, in 3 runs of 3, and did not on 96afc5a7. Those that were running went on.
+The fix stays: unlike the first attempt it takes two faults, and what it costs is a clear error. A node that authenticates lists lost peers as soon as it gives up its work.
