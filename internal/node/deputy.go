@@ -20,12 +20,8 @@ const deputyService mesh.Service = "driftlog-deputy"
 // assembleTenants joins the coordinators to the other nodes' shards.
 func (n *Node) assembleTenants() {
 	n.deputy = deputy.NewRouter(deputy.Config{
-		Self:   n.self.ID,
-		Serves: func() bool { return forward.ViewRoutes{View: n.cluster.View()}.Forwards() },
-		HandsOver: func() bool {
-			view := n.cluster.View()
-			return view.Self.Condition == format.Leaving && view.Able > 0
-		},
+		Self:         n.self.ID,
+		Serves:       func() bool { return forward.ViewRoutes{View: n.cluster.View()}.Forwards() },
 		Open:         n.shards.IsOpen,
 		Owner:        func(shard format.Shard) *format.Statement { return n.cluster.View().ShardOwner(shard) },
 		CatalogSlots: func() int64 { return n.catalog.Snapshot().Slots() },

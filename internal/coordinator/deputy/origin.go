@@ -22,8 +22,6 @@ type Origin struct {
 	Gone <-chan struct{}
 	// Connection is set only for the requests that a tenant judges by it. At an owner it is on that node's clock.
 	Connection part.Connection
-	// Leaves says that a member is leaving its group, which even a node that is stopping passes on.
-	Leaves bool
 
 	mu               sync.Mutex
 	closed, passedOn bool

@@ -26,8 +26,6 @@ type Config struct {
 	Self format.NodeID
 	// Serves reports whether this node may hold requests, and pass them to others.
 	Serves func() bool
-	// HandsOver reports whether this node is stopping, and others take its shards. It may be nil.
-	HandsOver func() bool
 	// Open reports whether a shard is open on this node.
 	Open func(format.Shard) bool
 	// Owner is nil unless some node is known to have the shard.
@@ -115,11 +113,6 @@ func (r *Router) Takes(shard format.Shard) bool {
 	return len(q.held) > 0 || !q.mayUse(nil) || !r.config.Open(shard) && r.config.Serves()
 }
 
-// TakesLeave reports whether a request is for Pass, whatever [Router.Takes] says.
-func (r *Router) TakesLeave(origin *Origin) bool {
-	return r != nil && origin.Leaves && r.config.HandsOver != nil && r.config.HandsOver()
-}
-
 // Pass does not wait. answer is called once, with the tenant's answer or a *kerr.Error, and must not wait either.
 func (r *Router) Pass(shard format.Shard, origin *Origin, body []byte, answer func([]byte, error)) {
 	const errandBytes = 512
@@ -180,7 +173,7 @@ func (r *Router) advance(q *queue) {
 // is from before the look at its permit, so a pause after that look uses up its life.
 func (r *Router) dispatch(q *queue, e *errand) bool {
 	open := r.config.Open(e.shard)
-	if e.origin.abandoned() || time.Since(e.arrivedAt) > HoldFor || !open && !r.config.Serves() && !r.TakesLeave(e.origin) {
+	if e.origin.abandoned() || time.Since(e.arrivedAt) > HoldFor || !open && !r.config.Serves() {
 		e.refuse()
 		return true
 	}

@@ -178,7 +178,7 @@ func ask[Answer any](c *Coordinator, group string, request Request) shard.Pendin
 }
 
 func askShard[Answer any](c *Coordinator, id format.Shard, request Request) shard.Pending[Answer] {
-	if c.config.Deputy.Takes(id) || c.config.Deputy.TakesLeave(c.origin) {
+	if c.config.Deputy.Takes(id) {
 		return deputy.Ask[Answer](c.config.Deputy, id, c.origin, encodeRequest(request))
 	}
 	return askHere[Answer](c, id, request)

@@ -3,14 +3,10 @@
 package api
 
 import (
-	"time"
-
-	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"driftlog/internal/auth"
 	"driftlog/internal/coordinator/group"
-	"driftlog/internal/coordinator/shard"
 	"driftlog/internal/kafka/compat"
 )
 
@@ -26,7 +22,8 @@ func (s *Server) leaveGroup(c *call, req *kmsg.LeaveGroupRequest) {
 		leave.Members = append(leave.Members, identity(member.MemberID, member.InstanceID, group.NoGeneration))
 	}
 	c.RaiseCharge(c.Charged() + footprintOf(req).weight())
-	replyToLeave(c, req.Group, c.groups().Leave, leave, func(errs []error, err error) kmsg.Response {
+	pending := ifAllowed(c.caller(), auth.Read, req.Group, c.groups().Leave, leave)
+	replyWhenStored(s, c, pending, func(errs []error, err error) kmsg.Response {
 		if err == nil && req.Version < manyLeaversVersion {
 			err = errs[0]
 		}
@@ -38,16 +35,4 @@ func (s *Server) leaveGroup(c *call, req *kmsg.LeaveGroupRequest) {
 		}
 		return resp
 	})
-}
-
-// leavePatience is enough for a hand-over.
-const leavePatience = time.Second
-
-// replyToLeave is for a leave under either protocol. A client that is closing sends it once, and a member that has not left keeps
-// its partitions and its instance id for a session. So the node repeats it, and passes it on even while it is stopping.
-func replyToLeave[Request, Answer any](c *call, name string, ask func(Request) shard.Pending[Answer], leave Request, respond func(Answer, error) kmsg.Response) {
-	caller := c.caller()
-	c.shardOrigin().Leaves = true
-	attempt := func() shard.Pending[Answer] { return ifAllowed(caller, auth.Read, name, ask, leave) }
-	replyAfterRepeats(c, attempt, respond, leavePatience, kerr.NotCoordinator)
 }

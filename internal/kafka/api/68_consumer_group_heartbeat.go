@@ -58,7 +58,7 @@ func (s *Server) consumerGroupHeartbeat(c *call, req *kmsg.ConsumerGroupHeartbea
 		c.reply(standingResponse(group.Standing{}, kerr.TopicAuthorizationFailed))
 		return
 	}
-	respond := func(standing group.Standing, err error) kmsg.Response {
+	replyWhenStored(s, c, ifAllowed(caller, auth.Read, req.Group, c.groups().ConsumerHeartbeat, beat), func(standing group.Standing, err error) kmsg.Response {
 		resp := standingResponse(standing, c.conn.coordinatorError(err))
 		if resp.ErrorCode == 0 && c.conn.client.NeedsSlowHeartbeats() {
 			resp.HeartbeatIntervalMillis = int32(group.PatientHeartbeatInterval.Milliseconds())
@@ -67,12 +67,7 @@ func (s *Server) consumerGroupHeartbeat(c *call, req *kmsg.ConsumerGroupHeartbea
 			}
 		}
 		return resp
-	}
-	if req.MemberEpoch < 0 {
-		replyToLeave(c, req.Group, c.groups().ConsumerHeartbeat, beat, respond)
-		return
-	}
-	replyWhenStored(s, c, ifAllowed(caller, auth.Read, req.Group, c.groups().ConsumerHeartbeat, beat), respond)
+	})
 }
 
 func mayDescribeAll(caller *auth.Session, topics []string) bool {
