@@ -43,7 +43,7 @@ func (s *Server) offsetCommit(c *call, req *kmsg.OffsetCommitRequest) {
 		outcomes := make([]kmsg.OffsetCommitResponseTopicPartition, len(topic.Partitions))
 		for i, asked := range topic.Partitions {
 			p, code := finder.partition(ref, asked.Partition)
-			outcomes[i].Partition, outcomes[i].ErrorCode = asked.Partition, groupTopicCode(code)
+			outcomes[i].Partition, outcomes[i].ErrorCode = asked.Partition, c.conn.client.CommitTopicCode(groupTopicCode(code), req.Generation)
 			if asked.LeaderEpoch > compat.NoLeaderEpoch && req.Version >= commitEpochVersion {
 				c.conn.client.NoteCommittedEpoch()
 			}

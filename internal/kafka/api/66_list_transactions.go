@@ -51,6 +51,13 @@ func (s *Server) listTransactions(ctx context.Context, req *kmsg.ListTransaction
 			return resp
 		}
 	}
+	elsewhere := func(l transaction.Listing) bool {
+		named, _ := s.backend.Coordinators.Coordinator(ctx, l.ID)
+		return named.ID != s.backend.Routes.Self().ID
+	}
+	if connOf(ctx).client.KeepsRepeatedIDs() && slices.ContainsFunc(listings, elsewhere) {
+		return &kmsg.ListTransactionsResponse{ErrorCode: kerr.CoordinatorNotAvailable.Code}
+	}
 	for _, l := range listings {
 		resp.TransactionStates = append(resp.TransactionStates, kmsg.ListTransactionsResponseTransactionState{
 			TransactionalID: l.ID, ProducerID: l.Epoch.ProducerID, TransactionState: l.State,

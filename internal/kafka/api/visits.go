@@ -73,6 +73,7 @@ func (c *call) noteMember() {
 	v := c.conn.server.config.Visits
 	raise(&v.served)
 	raise(&v.grouped)
+	c.conn.client.NoteProtocol(c.api.key)
 	c.noteServed()
 }
 

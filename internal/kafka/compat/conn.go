@@ -134,6 +134,7 @@ func (r Request) Client() Client { return ClientOf(r.socket.Host(), r.ClientID) 
 func (r Request) Recognize(req *kmsg.ApiVersionsRequest) {
 	r.unnamed.Store(req.ClientSoftwareName == "")
 	r.notSarama.Store(!sarama.is(req.ClientSoftwareName, req.ClientSoftwareVersion))
+	r.oldSarama.Store(isOldSarama(req.ClientSoftwareName, req.ClientSoftwareVersion))
 	r.repeatsListings.Store(java.is(req.ClientSoftwareName, "") || franzGo.is(req.ClientSoftwareName, ""))
 	r.greeting.Store(int32(r.Version) + 1)
 	r.discovered.Store(req.ClusterID != nil)

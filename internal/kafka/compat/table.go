@@ -47,6 +47,8 @@ const (
 	HeldMarkers
 	PairedWatermarks
 	RepeatDescribe
+	DeletedTopicCommits
+	ListedOnce
 
 	// unknownFranzGo has no row. It marks a franz-go that gives no version, for [Traits.ForOldFranzGo].
 	unknownFranzGo
@@ -108,6 +110,18 @@ var table = []workaround{
 			"A producer sends the requests that it had there again, even with `retries=0`.",
 		remedy: "Metadata for no topics, and all of a producer's, lists a node for 13 s after it has gone. A silent one is at its alias.",
 		code:   "kafka/steer/metadata.go", journal: "suites-under-crews.md#what-the-suites-found",
+	},
+	{
+		name: "deleted-topic-commits", member: DeletedTopicCommits, affects: []releases{java.all()},
+		problem: "Before a rebalance, a member repeats its commit for a deleted topic for 5 minutes. A classic one reads none of its other topics meanwhile.",
+		remedy:  "Such a partition gets REBALANCE_IN_PROGRESS, or UNKNOWN_TOPIC_OR_PARTITION under KIP-848, and the member goes on. The commit's other partitions are stored.",
+		code:    "kafka/compat/groups.go", journal: "bugs/deleted-topic-stall.md",
+	},
+	{
+		name: "listed-once", member: ListedOnce, affects: []releases{java.all()},
+		problem: "`listTransactions` shows an id once for each node that tells of it, and two may do so just after a fault or a restart.",
+		remedy:  "A node that would tell of another's id answers COORDINATOR_NOT_AVAILABLE, which fails the call. List again.",
+		code:    "kafka/api/66_list_transactions.go", journal: "bugs/listed-twice.md",
 	},
 	{
 		name: "no-racks", member: NoRacks, affects: []releases{java.all(), librdkafka.all()},
@@ -475,7 +489,7 @@ var table = []workaround{
 		name: "redealt-events", affects: []releases{kafkaJS.all()},
 		problem: "A producer deals events with no key to other partitions at each attempt, so even with idempotence a retry looks new.",
 		remedy: "After a node has failed, or a request was left in doubt, a batch with the events that its producer last stored in another partition gets REQUEST_TIMED_OUT. " +
-			"It is taken when its turn comes back to that partition. With many partitions the `send` may run out of retries first.",
+			"It is taken when its turn comes back to that partition. If that would take over five retries, the `send` fails at once with UNKNOWN_SERVER_ERROR, though it may be stored.",
 		code: "kafka/api/00_produce_redealt.go", journal: "bugs/kafkajs-unkeyed-duplicates.md",
 	},
 	{

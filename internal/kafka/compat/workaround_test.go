@@ -18,7 +18,7 @@ func TestRecognisingAClientTakesLittleMemory(t *testing.T) {
 
 func TestClientsAreKnownByTheirNamesAndVersions(t *testing.T) {
 	const (
-		anyJava       = NoRacks | Nudge | NudgeProducer | OwnersForWriters | LateRetries | NoFence | NumberedByRequest | Hush | LargerFetches | OpenEnds | EarlyHangUp | ListBootstrap | AbortsByItself | RepeatDescribe
+		anyJava       = NoRacks | Nudge | NudgeProducer | OwnersForWriters | LateRetries | NoFence | NumberedByRequest | Hush | LargerFetches | OpenEnds | EarlyHangUp | ListBootstrap | AbortsByItself | DeletedTopicCommits | ListedOnce | RepeatDescribe
 		anyLibrdkafka = NoPositionEpochs | SlowRevocation | RepeatOffsetFetch | NoRacks | Nudge | NudgeProducer | OwnersForWriters | Aliases | HintsOnAcks | NoFence | NumberedByTime | EarlyRefusals | LargerFetches | OpenEnds | EarlyHangUp | NoImpliedAcks | AbortsByItself | HeldMarkers | PairedWatermarks
 		anyFranzGo    = Nudge | NudgeOnDeparture | NudgeProducer | Aliases | AwaitNews | NoFence | NumberedByTime | LargerFetches | OpenEnds | SteadyRetries
 	)

@@ -1,0 +1,15 @@
+# Deleting one topic stalled a Java group for five minutes
+
+**Found by** an independent test of the core.
+
+**How it showed.** A classic consumer of two topics read nothing of the second once the first was deleted. Under KIP-848, a member with a pattern stayed in Reconciling, and took no new partition. Kafka does the same.
+
+**The cause.** Java commits before it gives partitions up, and repeats that for its whole rebalance timeout while any partition has an error that it takes for retriable. UNKNOWN_TOPIC_ID is one, and for the classic consumer so is UNKNOWN_TOPIC_OR_PARTITION.
+
+**The fix.** A Java member gets the code at which its protocol's consumer stops: REBALANCE_IN_PROGRESS or UNKNOWN_TOPIC_OR_PARTITION. Reporting success would have done too, but is false for a topic that never existed.
+
+In the trial, both now go on. **One symptom is left, and is not traced:** if the topic is made again, the member with a pattern is Stable, and has read none of the new events after 30 s.
+
+**The cost.** A classic member's `commitSync` for such a topic throws RebalanceInProgressException and joins again, where it timed out after a minute.
+
+**The test.** `TestAJavaMembersCommitForADeletedTopicGetsAnErrorThatItDoesNotRepeat`.

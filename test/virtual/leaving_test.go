@@ -1,0 +1,57 @@
+//go:build synctests
+
+package virtual_test
+
+import (
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/twmb/franz-go/pkg/kerr"
+	"github.com/twmb/franz-go/pkg/kgo"
+	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"driftlog/test/known"
+	"driftlog/test/virtual"
+)
+
+func TestAStoppingCoordinatorRefusesNoLeave(t *testing.T) {
+	virtual.Run(t, func(t *testing.T, c *virtual.Cluster) {
+		const members, apart = 40, 25 * time.Millisecond
+		c.Start(3, shapes["one-lane"])
+		c.CreateTopic(orders, 1)
+		owner, stopping := c.Owner(orders, 0), make(chan struct{})
+		var leavers sync.WaitGroup
+		var refused atomic.Int32
+		for i := range members {
+			broker := c.Client(kgo.SeedBrokers(owner.Address)).SeedBrokers()[0]
+			beat := &kmsg.ConsumerGroupHeartbeatRequest{
+				Group: fmt.Sprint("group-", i), MemberID: "a", RebalanceTimeoutMillis: 30_000,
+				SubscribedTopicNames: []string{orders}, Topics: []kmsg.ConsumerGroupHeartbeatRequestTopic{},
+			}
+			c.Await("a join", func() bool {
+				joined, err := beat.RequestWith(t.Context(), broker)
+				return err == nil && joined.ErrorCode == 0
+			})
+			leavers.Go(func() {
+				<-stopping
+				time.Sleep(time.Duration(i) * apart)
+				leave := &kmsg.ConsumerGroupHeartbeatRequest{Group: beat.Group, MemberID: "a", MemberEpoch: -1, RebalanceTimeoutMillis: -1}
+				switch answer, err := leave.RequestWith(t.Context(), broker); {
+				case err != nil: // the node has gone
+				case answer.ErrorCode == kerr.NotCoordinator.Code:
+					refused.Add(1)
+				case answer.ErrorCode != 0:
+					t.Errorf("%v into the stop, a leave gets %v", time.Duration(i)*apart, kerr.ErrorForCode(answer.ErrorCode))
+				}
+			})
+		}
+		close(stopping)
+		owner.Stop()
+		if leavers.Wait(); refused.Load() > 0 {
+			known.Shows(t, "leave-refused", "%d leaves get NOT_COORDINATOR", refused.Load())
+		}
+	})
+}
