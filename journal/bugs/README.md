@@ -252,3 +252,6 @@ T transactions, H a hang, S security, M memory, P a promise of time, and C a tes
 | [cleaning-large-events](cleaning-large-events.md) | Cleaning large events took a node past its memory |
 | [leads-in-retention](leads-in-retention.md) | Endless passes, a dropped error, a refused DeleteRecords, a proxy's `Age`, and oversized batches |
 | [survivor-outgrows](survivor-outgrows.md) | A survivor that was compressed very hard outgrows its batch (open) |
+| [deleted-topic-stall](deleted-topic-stall.md) | Deleting one topic stalled a Java group for five minutes |
+| [leave-refused](leave-refused.md) | A stopping node refuses a member's leave |
+| [listed-twice](listed-twice.md) | Java listed each transaction twice after a restart |

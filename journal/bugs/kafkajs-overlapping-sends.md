@@ -24,7 +24,7 @@ The client awaits that answer, so a batch of that partition which follows it was
 
 **The test** is `TestTheBatchAfterAnAbortIsTakenAtItsFirstTryAndALateOneIsNot`. It replaces one with franz-go's connections, on which the refusal remains, and does no harm.
 
-**The cost.** Their transactions' requests take a hop more, as do those of Java 2.0 to 2.3, which looks like KafkaJS. A review found that a new Sarama with a `Version` of 2.1 was taken for an old one, so its release now counts too. Sarama before 1.41 with a `Version` of 2.4 or later now uses one node for everything, as KafkaJS does, since Metadata does not show that it is transactional.
+**The cost.** Their transactions' requests take a hop more, as do those of Java 2.0 to 2.3, which looks like KafkaJS. A review found that a new Sarama with a `Version` of 2.1 was taken for an old one, so its release now counts too. Sarama before 1.41 with a `Version` of 2.4 or later now uses one node for everything, as KafkaJS does, since Metadata does not show that it is transactional. In two quick rolling restarts, its consumers lagged by 4 to 6 s, against 2.5 to 3 s before.
 
 **What is left.** The client keeps its Metadata for five minutes, so after nodes have joined or left, its leader and coordinator can differ until one refusal. A partition that changes owner within a transaction refuses one batch too.
 

@@ -35,7 +35,7 @@ In a trial with the real client and eight partitions, a node was killed before i
 Now only the five partitions count from which a retry could have come. A producer two of whose last batches are alike is not compared at all. And if five retries cannot bring the batch round, the send fails at once, with UNKNOWN_SERVER_ERROR.
 
 **The cost.** Such a request waits for one more round trip to the store, and is refused if an owner of the topic stays silent for 5 s. Coming round takes the client up to 10 s of its own pauses.
-On more than five partitions, a send that was stored twice and succeeded is now mostly stored once and fails. Just after a fault, so can a new send whose events equal those of one of the last five.
+On more than five partitions, a send that was stored twice and succeeded is now mostly stored once and fails. Its later sends to that partition are then out of order, as they were before. Just after a fault, so can a new send whose events equal those of one of the last five.
 
 **What is left.**
 
