@@ -1,6 +1,6 @@
 # franz-go ran out of retries for a transaction's offsets
 
-**This is traced, and not fixed.**
+**This bug is open,** as `offsets-out-of-retries`. The tests in virtual time expect exactly this error, from an `End` of 25 s or more, and check that its transaction was aborted. No test provokes it on purpose.
 
 **How it showed.** `TestPromisesAreKeptThroughOneFaultAfterAnother` failed once in seed 6 and once in seed 1, with "unable to commit transaction offsets: connection reset by peer". Nothing was torn.
 
