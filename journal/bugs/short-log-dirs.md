@@ -1,5 +1,7 @@
 # DescribeLogDirs left partitions out
 
+**This bug is narrowed, and still open** as `short-log-dirs`.
+
 **Who found it.** An independent test of clients.
 
 **How it showed.** In a rolling restart, Java's admin client got the sizes of some of a topic's partitions, and no error. While other topics were made and deleted, it got KAFKA_STORAGE_ERROR.
@@ -13,3 +15,5 @@
 **The test.** `TestLogDirsAwaitAPartitionThatHasNoOwnerOrFail`.
 
 **What is left.** A partition that moves between two nodes' answers can be in neither, since each answer is true when it is given.
+With the fix, the test that found it still got 3 short answers of 147 in a rolling restart. We take this for their cause, and did not trace them.
+`TestLogDirsHaveAPartitionThatMovesWhileTheyAreAskedFor` shows one node's part. Left to try: a node gives the error for some seconds after any partition that was asked for has changed owner.

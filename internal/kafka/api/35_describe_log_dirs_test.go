@@ -8,6 +8,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"driftlog/internal/format"
+	"driftlog/test/known"
 )
 
 func TestLogDirsAwaitAPartitionThatHasNoOwnerOrFail(t *testing.T) {
@@ -19,6 +20,18 @@ func TestLogDirsAwaitAPartitionThatHasNoOwnerOrFail(t *testing.T) {
 		time.AfterFunc(time.Second, func() { s.fake.change(func() { clear(s.fake.ownerless) }) })
 		if dir := ask[*kmsg.DescribeLogDirsResponse](s.dial(), req).Dirs[0]; dir.ErrorCode != 0 || len(dir.Topics[0].Partitions) != 4 {
 			t.Errorf("once it has one: %+v", dir)
+		}
+	})
+}
+
+// The partition's new owner may have answered already, or have joined since the client listed the brokers.
+func TestLogDirsHaveAPartitionThatMovesWhileTheyAreAskedFor(t *testing.T) {
+	inVirtualTime(t, Config{}, func(t *testing.T, s *testServer) {
+		s.fake.change(func() { s.fake.moved[events(1)] = true })
+		time.AfterFunc(time.Second, func() { s.fake.change(func() { s.fake.settled = true }) })
+		dir := ask[*kmsg.DescribeLogDirsResponse](s.dial(), &kmsg.DescribeLogDirsRequest{Version: 4}).Dirs[0]
+		if dir.ErrorCode == 0 && len(dir.Topics[0].Partitions) < 4 {
+			known.Shows(t, "short-log-dirs", "it has %d of 4", len(dir.Topics[0].Partitions))
 		}
 	})
 }
