@@ -25,3 +25,5 @@ During an upgrade, the batch gets REQUEST_TIMED_OUT while its coordinator is an 
 
 An independent test of the fix found one more. Under KIP-890, franz-go 1.20.7 seems to send no EndTxn when it aborts a transaction whose every batch was refused. Its next transaction then has the same epoch, and its commit gets TRANSACTION_ABORTABLE.
 The one after that commits. On the wire that is a transaction which lost its first batch, so the refusal stays. 1.21.7 is not affected. aiokafka needs a new producer after a refused batch, as before, since it leaves a gap in its sequences.
+
+**A lead that has no test yet.** In another independent test, kafka-python 3.0.13 let batches expire after a cut and a kill, and its waiting commit then succeeded without them: 3 of 272 commits, and 2 of 142 before this fix. No node had refused them for good. That was not traced.

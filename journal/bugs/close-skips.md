@@ -24,6 +24,7 @@ A node cannot tell that commit from a true one, but it decides what is in the qu
 | Tag commits that come of markers, through the leader epoch, and ignore one at a close. | The marker overwrites the true position, so a consumer that had read everything would read it again. Not built. |
 | While the marker is held, say that the partition ends where the consumer stands. | Built, and undone. An independent test showed that PARTITION_EOF then came twice, so a program that counted those stopped after 1,597 of 3,005 events. A late end is better than a wrong one. Since nothing now hides the wait, its limit went from 5 minutes to 30 s. |
 | Keep a connection's skips by partition alone. | Built. The same test crashed a node with a Fetch that named a partition three times. Each read now has its own (`TestAFetchOfLibrdkafkasMayNameAPartitionSeveralTimes`). |
+| Start the wait anew at each marker. | Built. A second test showed that a member which never commits never reached the end while a transaction came every 2 s. |
 | Hold for 5 minutes if the group has any commit. | Built. Quix Streams subscribes to its changelogs, never commits in them, and waits for its position. All three of its tests timed out. Only commits in the same topic count now. |
 
 ## The tests
@@ -43,6 +44,7 @@ A connection that has a marker held asks all 64 shards once a minute, and its gr
 
 - A consumer that uses `assign()` is no member, so nothing joins its fetches to its group. A coordinator could remember who has committed without being one. That was not built: it would take a librdkafka admin client for such a consumer, and hold up its neighbours.
 - A member that has stopped polling looks just like one that has read everything and waits for its position. After the times above, the node takes it for the second.
+- On a connection that did not bring the events, as after a node's restart, only that partition's commit counts as progress. So a member that is busy with other partitions can get the marker too soon, as an independent test showed.
 - A member that two nodes see at different addresses, or whose coordinator is an earlier build, is taken for none.
 
 In each case the loss now needs the consumer to have fetched up to the partition's end.

@@ -3,6 +3,7 @@
 package virtual_test
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"time"
@@ -126,6 +127,25 @@ func TestLibrdkafkaThatNeverCommitsGetsTheLastMarkerInTheEnd(t *testing.T) {
 		r := startMember(t, c, "payments")
 		r.want(5, 7*time.Second, 8)
 		r.want(5, 5*time.Second, 8, 7)
+	})
+}
+
+func TestLibrdkafkaThatNeverCommitsGetsAMarkerThoughTransactionsKeepComing(t *testing.T) {
+	virtual.Run(t, func(t *testing.T, c *virtual.Cluster) {
+		r, producer := startMember(t, c, "payments"), c.Client(kgo.TransactionalID("busy"), kgo.RecordPartitioner(kgo.ManualPartitioner()))
+		for event := int64(8); event < 40; event += 2 {
+			if err := errors.Join(producer.BeginTransaction(), producer.ProduceSync(t.Context(), &kgo.Record{Topic: "payments"}).FirstErr(),
+				producer.EndTransaction(t.Context(), kgo.TryCommit)); err != nil {
+				t.Fatal(err)
+			}
+			c.Await("the event", func() bool { got, _ := r.fetch(event - 1); return slices.Contains(got, event) })
+			for range 5 {
+				if got, _ := r.fetch(event + 1); got != nil {
+					return
+				}
+			}
+		}
+		t.Error("it has never reached the end")
 	})
 }
 

@@ -36,6 +36,14 @@ type Skip struct {
 	// movedAt is when it was first held, or when mark last changed.
 	movedAt instant
 	mark    int64
+	// still is handed on to the partition's next skip, so that new transactions do not start the wait again.
+	still standstill
+}
+
+// A standstill is a mark of commits that were found to be behind, and when it was first seen.
+type standstill struct {
+	mark  int64
+	since instant
 }
 
 // isKafkaGo must be true of no other client, since one that waits to pass a marker would wait for ever.
@@ -132,7 +140,10 @@ func (f *Fetch) Screen(r *lane.Read, s *Skip) {
 			endAt(r, NextOffset(r)) // so that its lag falls to zero
 		}
 	case batch.First(r.Batches[len(r.Batches)-1]).Transactional():
-		f.beginSkip(r, NextOffset(r)).followsEvents = true
+		after := f.beginSkip(r, NextOffset(r))
+		if after.followsEvents = true; s != nil {
+			after.still = s.still
+		}
 	}
 }
 
@@ -160,9 +171,13 @@ func (f *Fetch) NoteCommits(p format.Partition, groups iter.Seq2[int64, int64], 
 			behind, marks = true, marks+mark
 		}
 	}
-	if s.cleared = s.cleared || whole && !behind; behind && marks != s.mark {
-		s.mark, s.movedAt = marks, now
+	if s.cleared = s.cleared || whole && !behind; !behind {
+		return
 	}
+	if s.still.since == 0 || s.still.mark != marks {
+		s.still = standstill{marks, now}
+	}
+	s.mark, s.movedAt = marks, s.still.since
 }
 
 // hiddenIn yields a read's batches, and whether each is a marker or aborted.
