@@ -219,8 +219,8 @@ var table = []workaround{
 		name: "held-markers", member: HeldMarkers, affects: []releases{librdkafka.all()},
 		problem:  "A consumer that is closed commits the offset of any transaction's marker that it has fetched, and so skips the events before it that it has not delivered.",
 		upstream: []link{{"librdkafka 3400", "https://github.com/confluentinc/librdkafka/issues/3400"}},
-		remedy: "It gets only the marker that ends a partition. A group's member gets that once it has committed the events before it, and until then fetches say that the partition ends there. " +
-			"**Commit before you wait for `position()` to reach a listed end,** or the marker takes 8 s, and 5 minutes if the group has commits in that topic.",
+		remedy: "It gets only the marker that ends a partition. A group's member gets that once it has committed the events before it. " +
+			"**Commit before you wait for PARTITION_EOF or `position()`,** or the marker takes up to 30 s. Give each application on a host its own `client.id`, or one may wait for another's commits.",
 		code: "kafka/compat/fetch_markers.go", journal: "bugs/close-skips.md",
 	},
 	{
