@@ -6,7 +6,7 @@
 
 **How it showed.** A lane was working off a backlog, so its acks took 1.6 s. Its owner exited. Another node refused an idempotent append 1.35 s later, while the takeover was under way.
 
-**The cause.** A node holds an append for 3 s from its arrival. The promise gives the new owner 3 s from the failure. Neither has changed lately.
+**The cause.** A node holds an append for 3 s from its arrival. The promise gives the new owner 3 s from the failure. Neither has changed lately. That takeover was also a round trip slower than it need be, which has been mended.
 
 **Not tried.** The hold could begin again when an append comes back from a failed owner. That alone would pass the simulator and help no client, since a Produce waits only a little longer than the hold. Both deadlines must move together, within the client's own timeout.
 

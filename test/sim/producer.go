@@ -415,10 +415,14 @@ const heldFor = 3 * time.Second
 
 // heldFromArrival holds for that known bug: the batch had waited for a second when the other node failed, and has been held for its whole time.
 func (r *request) heldFromArrival() bool {
-	_, open := known.Find("held-from-arrival")
+	bug, open := known.Find("held-from-arrival")
 	n := r.connection.node
 	failedAt := n.sparedUntil - readableBound
-	return open && r.Err == lane.ErrNotOwner && failedAt-r.arrivedAt >= time.Second && n.now-r.arrivedAt >= heldFor
+	shows := open && r.Err == lane.ErrNotOwner && failedAt-r.arrivedAt >= time.Second && n.now-r.arrivedAt >= heldFor
+	if shows {
+		fmt.Println(bug.Shown(fmt.Sprintf("%v refuses %v", n, r.batch)))
+	}
+	return shows
 }
 
 // outlived holds for a late copy of a batch that is acknowledged, which nobody waits for and the node has held for as long as it promises.

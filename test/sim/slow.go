@@ -61,6 +61,6 @@ func (w *world) slowOnce() {
 		}
 		return ""
 	})
-	w.awaitRecovery()
+	w.awaitRecoveryFromSlowness()
 	w.awaitCalm()
 }
