@@ -182,6 +182,33 @@ func TestAProducerThatRepeatsOneEventWithOneTimestampGetsPastItsRefusals(t *test
 	s.wantError(h.send(owner, mostResent+3, 0, "A"), ErrResent)
 }
 
+// Refusals in its other partitions keep raising the producer's epoch.
+func TestAProducerThatRepeatsARefusedEventAfterStoringOthersIsLetIn(t *testing.T) {
+	s, h := newStage(t), hasty{}
+	owner := s.found()
+	h.store(owner, "AB")
+	s.wantError(h.send(owner, 1, 0, "A"), ErrResent)
+	s.wantOffset(h.send(owner, 0, 2, "C"), 2) // a late original shows nothing
+	s.wantError(h.send(owner, 2, 0, "A"), ErrResent)
+	s.wantError(h.send(owner, 3, 0, "B"), ErrResent)
+	s.wantOffset(h.send(owner, 4, 0, "DA"), 3)
+	s.wantOffset(h.send(owner, 5, 0, "A"), 5)
+}
+
+func TestCopiesAreRefusedInOneOutageAfterAnotherButNotForEver(t *testing.T) {
+	s, h := newStage(t), hasty{}
+	owner := s.found()
+	for round := range int16(mostRounds + 1) {
+		h.start++
+		s.wantOffset(h.send(owner, 2*round, 0, "A"), int64(round))
+		if again := h.send(owner, 2*round+1, 0, "A"); round < mostRounds {
+			s.wantError(again, ErrResent)
+		} else {
+			s.wantOffset(again, mostRounds+1)
+		}
+	}
+}
+
 func TestANewEpochIsLeftInDoubtWhileTheLogCannotBeRead(t *testing.T) {
 	s, h := newStage(t), newHasty()
 	owner := s.found()

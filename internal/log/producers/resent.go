@@ -55,6 +55,9 @@ func (c *Comparison) Open() {
 	}
 }
 
+// First returns the event that was compared, and whether more than its time is known.
+func (c *Comparison) First() (batch.Fingerprint, bool) { return c.first, !c.opaque }
+
 // Compares reports whether the recall has a comparison to make, and an entry to make it with.
 func (r *Recall) Compares() bool {
 	return r.Comparison != nil && r.Entry != nil && r.Entry.Epoch < r.Batch.Epoch
