@@ -256,3 +256,5 @@ T transactions, H a hang, S security, M memory, P a promise of time, and C a tes
 | [deleted-topic-stall](deleted-topic-stall.md) | Deleting one topic stalled a Java group for five minutes |
 | [leave-refused](leave-refused.md) | A stopping node refuses a member's leave |
 | [listed-twice](listed-twice.md) | Java listed each transaction twice after a restart |
+| [kafka-python-commits-without](kafka-python-commits-without.md) | kafka-python commits a transaction whose batch has expired (open) |
+| [dating-stall](dating-stall.md) | A late pack waits for a listing while appends wait for it (open) |
