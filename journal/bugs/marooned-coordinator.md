@@ -11,3 +11,4 @@
 **The test.** `TestANodeThatHasLostTheStoreAndItsPeersNamesThemAsCoordinatorsInTurn` fails without it. In one more run of the tester's script, no producer of 40 waited over 17 s.
 
 **The cost.** Clients still wait until the node is in doubt, 17 s into the cut. If the peers have frozen during an outage of the store, a client may be waiting at one when that ends, as `frozen-with-the-store` says.
+In an independent test with one node of two frozen and an outage of 35 s, 9 of 60 Java producers threw from `initTransactions` 50 s after its end, and none had before. The fix stays, since the bug took one fault and this takes two.

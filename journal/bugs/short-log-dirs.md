@@ -17,3 +17,6 @@
 **What is left.** A partition that moves between two nodes' answers can be in neither, since each answer is true when it is given.
 With the fix, the test that found it still got 3 short answers of 147 in a rolling restart. We take this for their cause, and did not trace them.
 `TestLogDirsHaveAPartitionThatMovesWhileTheyAreAskedFor` shows one node's part. Left to try: a node gives the error for some seconds after any partition that was asked for has changed owner.
+
+**A wrong step.** The wait first dropped its error whoever came to own the partition. An independent test then got 8 of 12 partitions with no error, in all 15 calls that waited, when a node lost the store.
+The error now stays if the partition goes to another node (`TestLogDirsFailIfAnAwaitedPartitionGoesToAnotherNode`).

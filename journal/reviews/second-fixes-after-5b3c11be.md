@@ -8,6 +8,18 @@ All were made by models that had written none of the code, on real processes. Th
 | clients and connectors | Streams, MirrorMaker 2, Connect and Flink under faults, with exact counts. Java's admin client against Kafka 4.4, and Kafka's tools. | secured clusters |
 | logins, limits and the operator's tools | Seven rolls to and from 5b3c11be, 60 random sets of ACLs against a model, certificates, limits, `doctor`, `status`, `verify` and restores | lifecycle rules, limits on connections and memory, Helm |
 
+Seven tests of the fixes followed, and each found something. Most of the harm that they found was mended. What was not is listed: `commit-at-a-deleted-marker`, `end-behind-a-commit`, `dating-stall`, and the costs in [s2-stale-policy](../bugs/s2-stale-policy.md), [marooned-coordinator](../bugs/marooned-coordinator.md) and [l19-new-epochs](../bugs/l19-new-epochs.md).
+No tester tried the last mends: to the refusals of resent events, to log dirs, to the wait for a marker, and to commits under a deleted topic.
+
+## Verdicts on tests and arguments
+
+- test/virtual/markers_test.go holds a marker for 25 s without a commit, and no longer for two minutes, since that limit fell to 30 s. The transaction rig's `state` tolerates COORDINATOR_LOAD_IN_PROGRESS everywhere.
+- The mark for `held-from-arrival` in effect takes every NOT_LEADER after a whole hold. That for `offsets-out-of-retries` is narrow, but its 25 s are inferred.
+- The arguments stand for `lost-last-segment`, `seldom-unsafe-store`, `kafkajs-overlapping-sends`, `late-batch`, `revoked-while-asking`, `old-retry-append-time`, `unrecognised-librdkafka`, `reframed-get` and `abort-after-a-lost-add`.
+- `late-after-a-commit` stands only for clients that never retry. A retriable challenge is left to try for kafka-python and aiokafka.
+- `moved-while-listed` has a fix left to try: every node lists every shard, for clients that remove repeats. So has `survivor-outgrows`: the producer's own zstd window.
+- 7108f58 drops newer settings when `message.format.version` is set there. That was judged a bug, and has no test.
+
 ## What the fixes cost
 
 96afc5a7 and 12942e86 ran `make bench` three times in turn on a separate machine of 32 cores, the first two workloads for 15 s. A star marks the run in which the processors waited 220 s for their host's.
@@ -25,6 +37,12 @@ The one clear cost is the [milestone](../milestones.md), a put a second for each
 
 ## Leads that have no test yet
 
+- A Java member under KIP-848, with a pattern, read nothing of a topic that was made again for 30 s. That was shown, and not traced.
+- A crash before `declareNeeds` puts its key may look like an operator's waiver, so that the next owner drops real needs.
+- A peer of an earlier build vouches for a store whose clock is under a minute off.
+- With the store at 4.5 s, two nodes of three failed 8% of fetches, and none did on 96afc5a7. Quix's worst delay beside a transactional topic rose from 2.3 s to 5-7 s.
+- Sarama 1.62 with `Version` 2.1 stored 143 duplicates in one pause on crowded cores, against 5 before. That was not repeated.
+- An unfinished test of every API's cost fails for CreateTopics and both AlterConfigs.
 - An abandoned heartbeat seemed to fence a live KIP-848 member.
 - Transactions ended up to 12 s late, and retention ran late under failing gets and clock jumps.
 - librdkafka's admin `list_offsets` gave -1001 with no error when a node was killed. librdkafka once aborted on an assertion during a full restart.

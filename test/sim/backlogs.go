@@ -5,6 +5,7 @@ import (
 	"strings"
 	"time"
 
+	"driftlog/internal/format"
 	"driftlog/test/known"
 )
 
@@ -26,18 +27,22 @@ func (w *world) runUntilOrShow(name string, isSymptom func(lack string) bool, bo
 }
 
 // awaitRecoveryFromSlowness is awaitRecovery. Only a lane with one tiny segment in flight, which has been acknowledging all along, may be late.
-func (w *world) awaitRecoveryFromSlowness() {
+func (w *world) awaitRecoveryFromSlowness(d drag) {
 	const tinySegment, leastAcks = 200, 100
 	began, acks, limits := w.now, w.reached[acknowledged], w.scenario.limits
 	w.runUntilOrShow("small-cuts-after-slowness", func(lack string) bool {
-		return strings.HasSuffix(lack, " is not acknowledged") && limits.Window == 1 && limits.SegmentBytes <= tinySegment && w.reached[acknowledged]-acks >= leastAcks
+		return strings.HasSuffix(lack, " is not acknowledged") && d.store > 0 && limits.Window == 1 && limits.SegmentBytes <= tinySegment && w.reached[acknowledged]-acks >= leastAcks
 	}, recoveryBound, lookInterval, func() string { return w.unrecovered(began) })
 }
 
-// awaitCollection lets only dead packs be late, and only among thousands.
+// awaitCollection lets only dead packs be late, and only if some lane has thousands.
 func (w *world) awaitCollection() {
 	const manyPacks = 2000
 	w.runUntilOrShow("slow-sweep", func(lack string) bool {
-		return strings.HasSuffix(lack, " packs are dead") && len(w.bucket.under("packs/")) > manyPacks
+		most := 0
+		for id := range format.LaneID(w.truth.catalog.Lanes()) {
+			most = max(most, len(w.bucket.under(format.PacksPrefix(id))))
+		}
+		return strings.HasSuffix(lack, " packs are dead") && most > manyPacks
 	}, garbageBound, 4*lookInterval, w.garbage)
 }

@@ -66,6 +66,9 @@ func (r *scriptedReader) ask(offsets ...int64) (reply kmsg.FetchResponseTopicPar
 // fetch returns the offsets of the batches that it gets, and the stable offset.
 func (r *scriptedReader) fetch(offset int64) (offsets []int64, stable int64) {
 	reply := r.ask(offset)
+	if reply.ErrorCode != 0 {
+		r.t.Errorf("a fetch from %d got %v", offset, kerr.ErrorForCode(reply.ErrorCode))
+	}
 	for data := reply.RecordBatches; len(data) > 0; data = data[len(batch.First(data)):] {
 		offsets = append(offsets, batch.First(data).BaseOffset())
 	}

@@ -32,18 +32,20 @@ func (s *Server) describeLogDirs(ctx context.Context, req *kmsg.DescribeLogDirsR
 	if denied != nil {
 		return &kmsg.DescribeLogDirsResponse{ErrorCode: errClusterDenied.Code}
 	}
-	dir := s.logDir(ctx, finder, req)
+	awaited := map[format.Partition]bool{}
+	dir := s.logDir(ctx, finder, req, awaited)
 	for dir.ErrorCode != 0 { // a partition may be changing hands, or its topic be new or just deleted
 		if sleep(ctx, timing.Brief); ctx.Err() != nil {
 			break
 		}
-		dir = s.logDir(ctx, finder, req)
+		dir = s.logDir(ctx, finder, req, awaited)
 	}
 	return &kmsg.DescribeLogDirsResponse{Dirs: []kmsg.DescribeLogDirsResponseDir{dir}}
 }
 
 // logDir has an error if a partition would be in no node's answer, or the sum of the others would pass for the total.
-func (s *Server) logDir(ctx context.Context, finder *topicFinder, req *kmsg.DescribeLogDirsRequest) kmsg.DescribeLogDirsResponseDir {
+// That holds too for one that an earlier try awaited, and that has gone to another node, which may have answered already.
+func (s *Server) logDir(ctx context.Context, finder *topicFinder, req *kmsg.DescribeLogDirsRequest, awaited map[format.Partition]bool) kmsg.DescribeLogDirsResponseDir {
 	dir := kmsg.NewDescribeLogDirsResponseDir()
 	dir.Dir = logDirName
 	questions := lookups{finder: finder}
@@ -55,15 +57,16 @@ func (s *Server) logDir(ctx context.Context, finder *topicFinder, req *kmsg.Desc
 			if req.Topics != nil && !asked {
 				continue
 			}
-			if owner, _, owned := s.backend.Routes.Leader(format.Partition{Topic: topic.ID, Index: index}); !owned {
-				dir.ErrorCode = kerr.KafkaStorageError.Code
-				continue
-			} else if owner.ID != s.backend.Routes.Self().ID {
+			p := format.Partition{Topic: topic.ID, Index: index}
+			if owner, _, owned := s.backend.Routes.Leader(p); !owned || owner.ID != s.backend.Routes.Self().ID {
+				if !owned || awaited[p] {
+					dir.ErrorCode, awaited[p] = kerr.KafkaStorageError.Code, true
+				}
 				continue
 			}
 			questions.ask(topic.Name, index, size, func(answer lane.Lookup, code int16) {
 				if code != 0 {
-					dir.ErrorCode = kerr.KafkaStorageError.Code
+					dir.ErrorCode, awaited[p] = kerr.KafkaStorageError.Code, true
 					return
 				}
 				addSize(&dir, topic.Name, index, answer.Bytes)

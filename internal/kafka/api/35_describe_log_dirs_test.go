@@ -24,11 +24,20 @@ func TestLogDirsAwaitAPartitionThatHasNoOwnerOrFail(t *testing.T) {
 	})
 }
 
+func TestLogDirsFailIfAnAwaitedPartitionGoesToAnotherNode(t *testing.T) {
+	inVirtualTime(t, Config{}, func(t *testing.T, s *testServer) {
+		s.fake.change(func() { s.fake.moved[events(1)] = true })
+		time.AfterFunc(time.Second, func() { s.fake.change(func() { s.fake.settled = true }) })
+		dir := ask[*kmsg.DescribeLogDirsResponse](s.dial(), &kmsg.DescribeLogDirsRequest{Version: 4}).Dirs[0]
+		expectCode(t, "after the move", dir.ErrorCode, kerr.KafkaStorageError)
+	})
+}
+
 // The partition's new owner may have answered already, or have joined since the client listed the brokers.
 func TestLogDirsHaveAPartitionThatMovesWhileTheyAreAskedFor(t *testing.T) {
 	inVirtualTime(t, Config{}, func(t *testing.T, s *testServer) {
 		s.fake.change(func() { s.fake.moved[events(1)] = true })
-		time.AfterFunc(time.Second, func() { s.fake.change(func() { s.fake.settled = true }) })
+		s.fake.change(func() { s.fake.settled = true })
 		dir := ask[*kmsg.DescribeLogDirsResponse](s.dial(), &kmsg.DescribeLogDirsRequest{Version: 4}).Dirs[0]
 		if dir.ErrorCode == 0 && len(dir.Topics[0].Partitions) < 4 {
 			known.Shows(t, "short-log-dirs", "it has %d of 4", len(dir.Topics[0].Partitions))

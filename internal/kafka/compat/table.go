@@ -225,7 +225,7 @@ var table = []workaround{
 	},
 	{
 		name: "aborts-by-itself", member: AbortsByItself, affects: []releases{java.all(), librdkafka.all(), kafkaPython.all(), sarama.all()},
-		problem: "A producer refuses to commit a transaction that has lost a batch, which aiokafka and others do not. Java and kafka-python may split a batch that is too large, and then lose nothing.",
+		problem: "A producer refuses to commit a transaction that has lost a batch, which aiokafka and others do not, nor kafka-python if the batch has expired. Java and kafka-python may split a batch that is too large, and then lose nothing.",
 		remedy:  "A final refusal of its batch leaves the transaction to the client. Any other client's transaction can then only abort.",
 		code:    "kafka/compat/produce_doom.go", journal: "bugs/aiokafka-commits-the-rest.md",
 	},
