@@ -42,7 +42,7 @@ The one clear cost is the [milestone](../milestones.md), a put a second for each
 - A peer of an earlier build vouches for a store whose clock is under a minute off.
 - With the store at 4.5 s, two nodes of three failed 8% of fetches, and none did on 96afc5a7. Quix's worst delay beside a transactional topic rose from 2.3 s to 5-7 s.
 - Sarama 1.62 with `Version` 2.1 stored 143 duplicates in one pause on crowded cores, against 5 before. That was not repeated.
-- An unfinished test of every API's cost fails for CreateTopics and both AlterConfigs.
+- An unfinished test of every API's cost, in commit 1bb3d7e3, fails for CreateTopics and both AlterConfigs.
 - An abandoned heartbeat seemed to fence a live KIP-848 member.
 - Transactions ended up to 12 s late, and retention ran late under failing gets and clock jumps.
 - librdkafka's admin `list_offsets` gave -1001 with no error when a node was killed. librdkafka once aborted on an assertion during a full restart.
