@@ -96,17 +96,24 @@ func (d *Decoder) baseNotice() BaseNotice { return BaseNotice{d.Partition(), d.b
 
 // taggedRoots has what format 1 lacks of each root that an object holds. Some of those may be nil.
 func taggedRoots(tag uint64, roots []*Root) tagged {
-	field := taggedSome(tag, len(roots), func(i int) bool { return roots[i].Version() > 0 },
+	root := func(i int) *Root { return roots[i] }
+	return taggedBases(tag, len(roots), root, root)
+}
+
+// taggedBases is for so many roots. Each may be read, and is changed if the object has more of it.
+func taggedBases(tag uint64, roots int, read, change func(i int) *Root) tagged {
+	field := taggedSome(tag, roots, func(i int) bool { return read(i).Version() > 0 },
 		func(e *Encoder, i int) {
-			e.base(roots[i].Base)
-			e.Uint(uint64(roots[i].Rewrites))
+			e.base(read(i).Base)
+			e.Uint(uint64(read(i).Rewrites))
 		},
 		func(d *Decoder, i int) {
-			if roots[i] == nil {
+			root := change(i)
+			if root == nil {
 				d.Fail("a base for a partition that has no root")
 				return
 			}
-			roots[i].Base, roots[i].Rewrites = d.base(), d.Uint62()
+			root.Base, root.Rewrites = d.base(), d.Uint62()
 		})
 	field.feature = Compaction
 	return field

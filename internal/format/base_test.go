@@ -19,7 +19,7 @@ func TestBasesSurviveEncodingWhereverARootGoes(t *testing.T) {
 	if got, err := DecodeSegment(segment.Head()); err != nil || !reflect.DeepEqual(got, segment) {
 		t.Errorf("got %+v, %v", got, err)
 	}
-	checkpoint := &Checkpoint{History: History{Roots: []*Root{{}, root}}}
+	checkpoint := &Checkpoint{History: History{Roots: []*KeptRoot{new(Root).Keep(2), root.Keep(2)}}}
 	if got, err := DecodeCheckpoint(checkpoint.Encode()); err != nil || !reflect.DeepEqual(got.History, checkpoint.History) {
 		t.Errorf("got %+v, %v", got, err)
 	}

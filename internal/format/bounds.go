@@ -79,7 +79,7 @@ func decodes(head []byte, kind Kind) (err error) {
 	case KindOpen:
 		_, err = DecodeOpen(head)
 	case KindCheckpoint:
-		_, err = DecodeCheckpoint(head)
+		_, err = DecodeCheckpointOutline(head)
 	case KindCheckpointPart:
 		_, err = DecodeCheckpointPart(head)
 	case KindFragments:

@@ -14,7 +14,7 @@ func TestWhatCouldNotBeReadBackFailsTheCheck(t *testing.T) {
 			t.Errorf("%T: %v", s.value, err)
 		}
 	}
-	overflowed := &Checkpoint{Partitions: []PartitionState{{Runs: []StoredRun{{From: math.MinInt32}}}}}
+	overflowed := &Checkpoint{Partitions: []*PartitionState{{Runs: []StoredRun{{From: math.MinInt32}}}}}
 	mebibyte := make([]byte, 1<<20)
 	for name, parts := range map[string][][]byte{
 		"a body":           {sampleSegment.Head(), make([]byte, MaxBodyBytes+1)},

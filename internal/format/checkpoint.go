@@ -1,6 +1,7 @@
 package format
 
 import (
+	"cmp"
 	"maps"
 	"math"
 	"slices"
@@ -19,7 +20,7 @@ type Checkpoint struct {
 	Nonce        Nonce
 	ClockMillis  int64
 	CatalogSlots int64
-	Partitions   []PartitionState
+	Partitions   []*PartitionState
 	Shards       []ShardState
 	History      History
 	SetAside     []Position
@@ -120,14 +121,14 @@ func CountOf(events int32) Count {
 func (c Count) Events() int32 { return int32(c[0]) | int32(c[1])<<8 | int32(c[2])<<16 }
 
 func (c *Checkpoint) Encode() []byte {
-	e := Begin(KindCheckpoint, 0)
+	e := Begin(KindCheckpoint, c.likelyBytes())
 	e.Lane(c.Lane)
 	e.Position(c.Next)
 	e.Node(c.Owner)
 	e.Raw(c.Nonce[:])
 	e.Uint(uint64(c.ClockMillis))
 	e.Uint(uint64(c.CatalogSlots))
-	EncodeList(e, c.Partitions, (*Encoder).partitionState)
+	EncodeList(e, c.Partitions, func(e *Encoder, p *PartitionState) { e.partitionState(*p) })
 	EncodeList(e, c.Shards, (*Encoder).shardState)
 	e.History(c.History)
 	EncodeList(e, c.SetAside, (*Encoder).Position)
@@ -140,19 +141,39 @@ func (c *Checkpoint) Encode() []byte {
 	return e.Object()
 }
 
-func (c *Checkpoint) tagged() []tagged {
-	partitions := make([]*PartitionState, len(c.Partitions))
-	for i := range partitions {
-		partitions[i] = &c.Partitions[i]
+// likelyBytes errs on the high side. A buffer that grew to a wide lane's size would leave four times that as garbage.
+func (c *Checkpoint) likelyBytes() int {
+	bytes := 256 + 8*len(c.Departures) + likelyTableBytes(c.Producers)
+	for _, p := range c.Partitions {
+		bytes += 20 + 5*len(p.Epochs) + 24*len(p.Runs)
 	}
+	for _, root := range c.History.Roots {
+		bytes += 8 + cmp.Or(len(root.section), 32*root.Refs())
+	}
+	for _, shard := range c.Shards {
+		for key, value := range shard.Records {
+			bytes += 4 + len(key) + len(value)
+		}
+	}
+	return bytes
+}
+
+func likelyTableBytes(tables []ProducerTable) (bytes int) {
+	for _, table := range tables {
+		bytes += 8 + 48*len(table.Producers)
+	}
+	return bytes
+}
+
+func (c *Checkpoint) tagged() []tagged {
 	return []tagged{
-		taggedSpills(2, partitions),
+		taggedSpills(2, c.Partitions),
 		taggedList(4, PartSeries, &c.Earlier, (*Encoder).checkpointParts, (*Decoder).checkpointParts),
 		taggedVersion(6, &c.Version),
 		taggedList(8, SplitReleases, &c.Moves.AlsoTo, (*Encoder).Lane, (*Decoder).Lane),
-		taggedParts(20, partitions),
+		taggedParts(20, c.Partitions),
 		taggedNeeds(29, &c.Needs),
-		taggedRoots(30, c.History.Roots),
+		taggedKeptRoots(30, c.History.Roots),
 	}
 }
 
@@ -167,6 +188,22 @@ func (d *Decoder) checkpointParts() CheckpointParts {
 }
 
 func DecodeCheckpoint(object []byte) (*Checkpoint, error) {
+	return decodeCheckpoint(object, func(d *Decoder) *PartitionState { return new(d.partitionState()) }, (*Decoder).History)
+}
+
+// DecodeCheckpointOutline checks all that DecodeCheckpoint does, but leaves out the partitions and the history, which are most of a wide lane's.
+func DecodeCheckpointOutline(object []byte) (*Checkpoint, error) {
+	partition, root := new(PartitionState), new(Root).Keep(1)
+	c, err := decodeCheckpoint(object, func(d *Decoder) *PartitionState { d.partitionState(); return partition }, func(d *Decoder) History {
+		return History{DecodeList(d, func(d *Decoder) *KeptRoot { d.Root(); return root }), d.PackID()}
+	})
+	if err == nil {
+		c.Partitions, c.History = nil, History{}
+	}
+	return c, err
+}
+
+func decodeCheckpoint(object []byte, partition func(*Decoder) *PartitionState, history func(*Decoder) History) (*Checkpoint, error) {
 	d, err := Unwrap(object, KindCheckpoint)
 	if err != nil {
 		return nil, err
@@ -178,9 +215,9 @@ func DecodeCheckpoint(object []byte) (*Checkpoint, error) {
 		Nonce:        d.Nonce(),
 		ClockMillis:  d.Uint62(),
 		CatalogSlots: d.Uint62(),
-		Partitions:   DecodeList(d, (*Decoder).partitionState),
+		Partitions:   DecodeList(d, partition),
 		Shards:       DecodeList(d, (*Decoder).shardState),
-		History:      d.History(),
+		History:      history(d),
 		SetAside:     DecodeList(d, (*Decoder).Position),
 		SweptTo:      d.Text(),
 		Moves:        d.moves(),
@@ -201,7 +238,7 @@ type CheckpointPart struct {
 }
 
 func (p *CheckpointPart) Encode() []byte {
-	e := Begin(KindCheckpointPart, 0)
+	e := Begin(KindCheckpointPart, likelyTableBytes(p.Producers))
 	e.Lane(p.Lane)
 	e.Position(p.Next)
 	e.Uint(uint64(p.Number))

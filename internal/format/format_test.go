@@ -50,7 +50,7 @@ var samples = []sample{
 	sampleOf(Open{1, 2, 3, 1 << 63, Nonce{4}}, Open.Encode, DecodeOpen),
 	sampleOf(&Checkpoint{
 		Lane: 1, Next: Position{2, 3}, Owner: 4, CatalogSlots: 5, Parts: 1, Producers: sampleTables, SetAside: []Position{{1, 2}},
-		Partitions: []PartitionState{{
+		Partitions: []*PartitionState{{
 			Partition: Partition{1, 2}, Start: 1, End: 5, PlacedIn: 1, Epochs: []EpochStart{{1, 0}},
 			Runs: []StoredRun{{Base: 1, End: 5, MaxTimestamp: 7, Segment: Position{1, 1}, From: 2, Bytes: 3}},
 		}},

@@ -28,7 +28,7 @@ func (b Bounds) Fragment(lane LaneID, next Position, root []byte) (f Fragments, 
 	if err := Within("a checkpoint's root", len(root), math.MaxUint32); err != nil {
 		return f, nil, nil, err
 	}
-	if _, err := DecodeCheckpoint(root); err != nil {
+	if _, err := DecodeCheckpointOutline(root); err != nil {
 		return f, nil, nil, err
 	}
 	for body := range slices.Chunk(root, b.HeadBytes-fragmentHeadBytes) {

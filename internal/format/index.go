@@ -170,7 +170,7 @@ func (r *Root) End() int64 {
 
 // A History is the part of a checkpoint that leads to a lane's packs.
 type History struct {
-	Roots []*Root
+	Roots []*KeptRoot
 	// NextPack is after every pack that has been announced.
 	NextPack PackID
 }
@@ -186,8 +186,8 @@ func (d *Decoder) Root() *Root {
 }
 
 func (e *Encoder) History(h History) {
-	EncodeList(e, h.Roots, (*Encoder).Root)
+	EncodeList(e, h.Roots, (*Encoder).keptRoot)
 	e.PackID(h.NextPack)
 }
 
-func (d *Decoder) History() History { return History{DecodeList(d, (*Decoder).Root), d.PackID()} }
+func (d *Decoder) History() History { return History{d.keptRoots(), d.PackID()} }

@@ -5,7 +5,9 @@ import (
 	"crypto/rand"
 	"fmt"
 	"hash/fnv"
+	"maps"
 	"math"
+	"slices"
 )
 
 // A LaneID numbers a lane, from 0.
@@ -55,6 +57,13 @@ type Partition struct {
 
 func (p Partition) Compare(q Partition) int {
 	return cmp.Or(cmp.Compare(p.Topic, q.Topic), cmp.Compare(p.Index, q.Index))
+}
+
+// SortedPartitions are a map's keys. It leaves no garbage, since a lane may have very many.
+func SortedPartitions[V any](of map[Partition]V) []Partition {
+	sorted := slices.AppendSeq(slices.Grow([]Partition(nil), len(of)), maps.Keys(of))
+	slices.SortFunc(sorted, Partition.Compare)
+	return sorted
 }
 
 func (p Partition) String() string { return fmt.Sprintf("%d-%d", p.Topic, p.Index) }

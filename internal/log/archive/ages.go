@@ -103,7 +103,7 @@ func (w *walk) ages(root *format.Root, section format.Ref, from, by int64) (ages
 // StampedAhead reports whether the log of any root has a stamp in the future.
 func (h *History) StampedAhead(now time.Time) bool {
 	for _, root := range h.roots {
-		if slices.ContainsFunc(root.Refs, func(ref format.Ref) bool { return inFuture(ref.Stamp, now.UnixMilli()) }) {
+		if slices.ContainsFunc(root.Root().Refs, func(ref format.Ref) bool { return inFuture(ref.Stamp, now.UnixMilli()) }) {
 			return true
 		}
 	}
@@ -116,10 +116,10 @@ func (h *History) StampedAhead(now time.Time) bool {
 // expire once that was put right. Sound has the offset up to which each partition has no others, and is kept for the next call.
 func (k Keeper) Misdated(ctx context.Context, h *History, now time.Time, sound map[format.Partition]int64) (packs []*format.Pack, err error) {
 	var ids []format.PackID
-	roots := h.Roots()
-	err = k.runEach(ctx, len(roots), func(w *walk, i int) {
-		p, looked, unbroken := roots[i].Partition, 0, true
-		w.visitLog(roots[i], sound[p], func(ref format.Ref) step {
+	partitions := h.Partitions()
+	err = k.runEach(ctx, len(partitions), func(w *walk, i int) {
+		p, looked, unbroken := partitions[i], 0, true
+		w.visitLog(h.Root(p), sound[p], func(ref format.Ref) step {
 			switch {
 			case !inFuture(ref.Stamp, now.UnixMilli()):
 				return pass

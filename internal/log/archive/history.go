@@ -37,22 +37,33 @@ func replace(refs []format.Ref, ref format.Ref) []format.Ref {
 
 // A History is the fold of a lane's pack notices and trims. The zero History is empty.
 type History struct {
-	roots map[format.Partition]*format.Root
+	roots map[format.Partition]*format.KeptRoot
+	refs  int64 // in those
 	// next is after every pack that has been announced. A pack of this lane that sorts before
 	// it is either in the index or never will be.
 	next format.PackID
 }
 
-// Root returns a partition's root, or nil.
-func (h *History) Root(p format.Partition) *format.Root { return h.roots[p] }
+// Root returns a partition's root, or nil. In a wide lane it decodes one at each call.
+func (h *History) Root(p format.Partition) *format.Root { return h.roots[p].Root() }
 
-// Roots returns every root, in partition order.
-func (h *History) Roots() []*format.Root {
-	return slices.SortedFunc(maps.Values(h.roots), func(a, b *format.Root) int { return a.Partition.Compare(b.Partition) })
+// Partitions are those that have roots, in order.
+func (h *History) Partitions() []format.Partition { return format.SortedPartitions(h.roots) }
+
+// Roots are theirs. A node must not hold all of a wide lane's at once.
+func (h *History) Roots() (roots []*format.Root) {
+	for _, p := range h.Partitions() {
+		roots = append(roots, h.Root(p))
+	}
+	return roots
 }
 
-// Snapshot returns a History that later folding does not change. It copies a pointer a partition.
-func (h *History) Snapshot() *History { return &History{roots: maps.Clone(h.roots), next: h.next} }
+// Snapshot returns a History that later folding does not change. It shares the roots.
+func (h *History) Snapshot() *History {
+	snapshot := *h
+	snapshot.roots = maps.Clone(h.roots)
+	return &snapshot
+}
 
 // AddPack folds a notice. Entries are skipped unless held says that their partition still exists.
 func (h *History) AddPack(notice format.PackNotice, held func(format.Partition) bool) {
@@ -82,33 +93,49 @@ func (h *History) keep(root *format.Root) {
 }
 
 // Drop forgets a partition. The packs that only it needed are left to the sweep.
-func (h *History) Drop(p format.Partition) { delete(h.roots, p) }
+func (h *History) Drop(p format.Partition) {
+	h.refs -= int64(h.roots[p].Refs())
+	delete(h.roots, p)
+}
 
 // Adopt makes root its partition's.
-func (h *History) Adopt(root *format.Root) {
+func (h *History) Adopt(root *format.Root) { h.put(root.Keep(len(h.roots))) }
+
+func (h *History) put(root *format.KeptRoot) {
 	if h.roots == nil {
-		h.roots = map[format.Partition]*format.Root{}
+		h.roots = map[format.Partition]*format.KeptRoot{}
 	}
+	h.refs += int64(root.Refs() - h.roots[root.Partition].Refs())
 	h.roots[root.Partition] = root
 }
 
 // edit returns a copy of a partition's root.
 func (h *History) edit(p format.Partition) *format.Root {
 	root := format.Root{Partition: p}
-	if old := h.roots[p]; old != nil {
+	if old := h.Root(p); old != nil {
 		root = *old
 	}
 	return &root
 }
 
 // Save returns what a checkpoint keeps of h.
-func (h *History) Save() format.History { return format.History{Roots: h.Roots(), NextPack: h.next} }
+func (h *History) Save() format.History {
+	saved := format.History{NextPack: h.next}
+	saved.Roots = slices.Grow(saved.Roots, len(h.roots))
+	for _, p := range h.Partitions() {
+		saved.Roots = append(saved.Roots, h.roots[p])
+	}
+	return saved
+}
 
 // Restore is the inverse of [History.Save].
 func Restore(saved format.History) History {
 	h := History{next: saved.NextPack}
+	if len(saved.Roots) > 0 {
+		h.roots = make(map[format.Partition]*format.KeptRoot, len(saved.Roots))
+	}
 	for _, root := range saved.Roots {
-		h.Adopt(root)
+		h.put(root)
 	}
 	return h
 }

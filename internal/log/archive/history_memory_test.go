@@ -8,11 +8,11 @@ import (
 
 	"driftlog/internal/format"
 	"driftlog/internal/store"
-	"driftlog/test/known"
+	"driftlog/test/weight"
 )
 
 func (h *History) rootBytes() (bytes int64) {
-	for _, root := range h.roots {
+	for _, root := range h.Roots() {
 		bytes += int64(cap(root.Refs)) * int64(reflect.TypeFor[format.Ref]().Size())
 	}
 	return bytes
@@ -59,14 +59,25 @@ func TestTheShortestRootsOfAFullCatalogFitASmallNode(t *testing.T) {
 	const partitions, roomBytes = 50_000, 128 << 20 / 4
 	l, most := newTestLane(t), int64(0)
 	l.packer.RootBytes = func() int64 { return 0 }
+	const some = 1100 // which makes it a wide lane
 	for range 100 {
-		l.packRange(0, 1)
-		most = max(most, l.history.rootBytes())
+		l.packRange(0, some)
+		most = max(most, weight.Of(&l.history)/some)
 	}
-	if most*partitions > 2*roomBytes {
+	if most*partitions > roomBytes {
 		t.Errorf("a root takes %d bytes", most)
-	} else if most*partitions > roomBytes {
-		known.Shows(t, "index-roots", "they take %d MiB", most*partitions>>20)
+	}
+	l.takeOver(1)
+	l.retention[1] = Retention{Millis: 10_000, Bytes: -1}
+	l.must(l.expire())
+	l.must(l.sweep())
+	for i := range some {
+		if root := l.history.Root(part(i)); root.KeptFrom != 90 || root.End() != 100 {
+			t.Fatalf("partition %d has offsets %d to %d", i, root.KeptFrom, root.End())
+		}
+	}
+	if packs := len(l.store.keys()); packs != 10 {
+		t.Errorf("%d packs are left", packs)
 	}
 }
 

@@ -80,17 +80,21 @@ func (k Keeper) Expire(ctx context.Context, h *History, logs []Log, now time.Tim
 	}
 	all, oldest := make([]format.Trim, len(logs)), map[format.Partition]age{}
 	err = k.runEach(ctx, len(logs), func(w *walk, i int) {
-		log, root := logs[i], h.Root(logs[i].Partition)
-		if root == nil {
+		log, kept := logs[i], h.roots[logs[i].Partition]
+		if kept == nil {
 			return
 		}
 		first, known := k.Ages.oldest[log.Partition]
 		if !known || first.start != log.Start || now.UnixMilli()-first.stamp >= log.Retention.Millis {
-			first, known = w.startByAge(root, log, now.UnixMilli())
+			first, known = w.startByAge(kept, log, now.UnixMilli())
 		}
 		if known {
 			oldest[log.Partition] = first
 		}
+		if first.start == log.Start && log.Start <= kept.KeptFrom && log.Retention.Bytes < 0 {
+			return // as for most partitions, whose roots are not worth decoding
+		}
+		root := kept.Root()
 		all[i] = format.Trim{Partition: log.Partition, Start: max(first.start, w.startBySize(root, log))}
 		all[i].KeptFrom = w.free(root, all[i].Start, packs)
 	})
@@ -102,7 +106,7 @@ func (k Keeper) Expire(ctx context.Context, h *History, logs []Log, now time.Tim
 		}), err)
 	}
 	for i, log := range logs {
-		if root := h.Root(log.Partition); root != nil && (all[i].Start > log.Start || all[i].KeptFrom > root.KeptFrom) {
+		if root := h.roots[log.Partition]; root != nil && (all[i].Start > log.Start || all[i].KeptFrom > root.KeptFrom) {
 			trims = append(trims, all[i])
 		}
 	}
@@ -112,12 +116,12 @@ func (k Keeper) Expire(ctx context.Context, h *History, logs []Log, now time.Tim
 // startByAge passes the events that have been kept for long enough. The result has a stamp only if it found one that has not.
 //
 // A stamp in the future says nothing. Those events are older than any that follow them, and go with those at the latest.
-func (w *walk) startByAge(root *format.Root, log Log, now int64) (first age, found bool) {
+func (w *walk) startByAge(kept *format.KeptRoot, log Log, now int64) (first age, found bool) {
 	first = age{log.Start, now}
 	if log.Retention.Millis < 0 || now < log.Retention.Millis {
 		return first, false
 	}
-	by := now - log.Retention.Millis
+	root, by := kept.Root(), now-log.Retention.Millis
 	w.visit(root, log.Start, func(ref format.Ref) step {
 		ahead := inFuture(ref.Stamp, now)
 		switch {
@@ -330,14 +334,17 @@ func (k Keeper) readHeads(ctx context.Context, ids []format.PackID, visitor func
 	for i, id := range ids {
 		gets[i] = get(id, headGuessBytes)
 	}
+	completed := 0
 	for i, id := range ids {
-		if headBytes, lacks := gets[i].Wait().LacksHead(); lacks {
-			gets[i] = get(id, headBytes)
+		if i == completed { // a wide lane's heads are long, so only some are read at once
+			for bytes := 0; completed < len(ids) && bytes < maxWalkBytes/2; completed++ {
+				if headBytes, lacks := gets[completed].Wait().LacksHead(); lacks {
+					gets[completed], bytes = get(ids[completed], headBytes), bytes+headBytes
+				}
+			}
 		}
-	}
-	for i, id := range ids {
 		got := gets[i].Wait()
-		if got.Absent() {
+		if gets[i] = nil; got.Absent() {
 			continue
 		}
 		pack, err := store.Decode(got, format.DecodePack)

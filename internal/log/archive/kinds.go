@@ -26,10 +26,12 @@ func (h *History) kinds(retention func(format.Partition) Retention, runs []Run) 
 			lasting[p.Topic] += bytes
 		}
 	}
-	for p, root := range h.roots {
+	for p, kept := range h.roots {
 		var bytes int64
-		if n := len(root.Refs); runs == nil && n > 0 && root.Refs[n-1].Level == format.SectionLevel {
-			bytes = root.Refs[n-1].Bytes / packsIn(root.Refs[n-1])
+		if n := kept.Refs(); runs == nil && n > 0 && retention(p).forEver() {
+			if last := kept.Root().Refs[n-1]; last.Level == format.SectionLevel {
+				bytes = last.Bytes / packsIn(last)
+			}
 		}
 		count(p, bytes)
 	}

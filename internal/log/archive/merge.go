@@ -92,21 +92,21 @@ func (p *Packer) Merge(ctx context.Context, h *History, retention func(format.Pa
 
 // mergeable has the sources of a merge for each kind that has enough.
 func (p *Packer) mergeable(h *History, retention func(format.Partition) Retention) (merges [][]source) {
-	kindOf := h.kinds(retention, nil)
-	for _, class := range groupBy(h.Roots(), func(r *format.Root) kind { return kindOf(r.Partition) }) {
-		if chosen := chooseSources(newestSections(class, p.lane), retention(class[0].Partition)); len(chosen) > 0 {
+	for _, class := range groupBy(h.Partitions(), h.kinds(retention, nil)) {
+		if chosen := chooseSources(h.newestSections(class, p.lane), retention(class[0])); len(chosen) > 0 {
 			merges = append(merges, chosen)
 		}
 	}
 	return merges
 }
 
-// newestSections returns, oldest first, the packs whose sections end the roots. Merging any
+// newestSections returns, oldest first, the packs whose sections end some roots. Merging any
 // number of the last ones replaces a suffix of each root.
-func newestSections(roots []*format.Root, lane format.LaneID) []source {
+func (h *History) newestSections(partitions []format.Partition, lane format.LaneID) []source {
 	var sources []source
 	places := map[format.PackID]int{}
-	for _, root := range roots {
+	for _, p := range partitions {
+		root := h.Root(p)
 		for i, ref := range slices.Backward(root.Refs) {
 			if ref.Level != format.SectionLevel || ref.Pack.Lane != lane {
 				break

@@ -172,12 +172,9 @@ func (h *History) appending(merges uint8) indexer {
 // since a page must lie in a pack that has a section below it.
 func (h *History) appendingWithin(rootBytes int64) indexer {
 	return func(pack *format.Pack, head []byte) (format.PackNotice, [][]byte) {
-		spare := rootBytes / refBytes
-		for _, root := range h.roots {
-			spare -= int64(len(root.Refs))
-		}
+		spare := rootBytes/refBytes - h.refs
 		for _, section := range pack.Sections {
-			spare += int64(len(h.edit(section.Partition).Refs))
+			spare += int64(h.roots[section.Partition].Refs())
 		}
 		return h.indexWithin(pack, head, 0, max(leastRootRefs, spare/int64(len(pack.Sections))))
 	}

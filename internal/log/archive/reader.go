@@ -214,7 +214,7 @@ func (r *Reader) follow(p *replay, reads []Read, now time.Time) {
 			p.order = append(p.order, c)
 		}
 		c.named, c.offset = p.fetches, read.Offset
-		if c.root != read.Root {
+		if !c.root.Equal(read.Root) {
 			// The new root may have forgotten the aborts that hide events in what was read ahead.
 			if c.root != nil && c.root.Base.Version != read.Root.Base.Version {
 				r.rewind(c)

@@ -59,7 +59,7 @@ func newestStamp(notices []format.PackNotice) (stamp int64) {
 
 // noteAges tells Pack and Rewrite what a snapshot shows, which was taken after a time.
 func (c *Chores) noteAges(s snapshot, after time.Time) {
-	if !slices.ContainsFunc(s.partitions, func(p format.PartitionState) bool { return len(p.Runs) > 0 }) {
+	if !slices.ContainsFunc(s.partitions, func(p *format.PartitionState) bool { return len(p.Runs) > 0 }) {
 		c.notePacked(after)
 	}
 	now := c.believed()

@@ -152,7 +152,7 @@ func (c *Chores) locked(f func()) {
 
 // A snapshot is what chores need of the committed state, at one instant.
 type snapshot struct {
-	partitions []format.PartitionState
+	partitions []*format.PartitionState
 	history    *archive.History
 	departed   []format.Departure
 	retentions map[format.TopicID]archive.Retention
@@ -166,10 +166,7 @@ func (c *Chores) inspect(f func(*fold.State)) {
 
 func (c *Chores) snapshot() (s snapshot) {
 	c.inspect(func(state *fold.State) {
-		s.history, s.departed = state.History().Snapshot(), state.Departures()
-		for _, p := range state.Partitions() {
-			s.partitions = append(s.partitions, state.Held(p).PartitionState)
-		}
+		s.partitions, s.history, s.departed = state.Share(), state.History().Snapshot(), state.Departures()
 	})
 	s.retentions = map[format.TopicID]archive.Retention{}
 	for _, p := range s.partitions {
@@ -232,9 +229,9 @@ func (c *Chores) keeper(s snapshot) archive.Keeper {
 func (s snapshot) retention(p format.Partition) archive.Retention { return s.retentions[p.Topic] }
 
 // of leaves out all partitions but some, which are in order.
-func (s snapshot) of(partitions []format.PartitionState) snapshot {
-	s.partitions = slices.DeleteFunc(s.partitions, func(p format.PartitionState) bool {
-		_, found := slices.BinarySearchFunc(partitions, p, func(a, b format.PartitionState) int { return a.Partition.Compare(b.Partition) })
+func (s snapshot) of(partitions []*format.PartitionState) snapshot {
+	s.partitions = slices.DeleteFunc(s.partitions, func(p *format.PartitionState) bool {
+		_, found := slices.BinarySearchFunc(partitions, p, func(a, b *format.PartitionState) int { return a.Partition.Compare(b.Partition) })
 		return !found
 	})
 	return s

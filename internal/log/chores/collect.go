@@ -165,7 +165,7 @@ func (c *Chores) sweepChain(ctx context.Context, from format.Epoch, spared func(
 	partsErr := lister.List(ctx, format.CheckpointPartsPrefix(c.lane), format.ParseCheckpointPartKey, &older, func(page []chain.Listed) {
 		if root == nil && len(page) > 0 {
 			var err error
-			if root, err = fold.GetRoot(ctx, c.client, store.Collect, kept[1].Key); err != nil {
+			if root, err = fold.GetOutline(ctx, c.client, store.Collect, kept[1].Key); err != nil {
 				if root = nil; !errors.Is(err, chain.ErrCollected) { // as it is if another checkpoint has come since
 					failure = cmp.Or(failure, err)
 				}

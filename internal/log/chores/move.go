@@ -68,7 +68,7 @@ func (c *Chores) firstParcel(s *fold.State, cargo fold.Cargo) (first, rest fold.
 func (c *Chores) snapshotOf(cargo fold.Cargo) snapshot {
 	s := c.snapshot()
 	moving := slices.SortedFunc(slices.Values(cargo.Partitions), format.Partition.Compare)
-	s.partitions = slices.DeleteFunc(s.partitions, func(p format.PartitionState) bool {
+	s.partitions = slices.DeleteFunc(s.partitions, func(p *format.PartitionState) bool {
 		_, found := slices.BinarySearchFunc(moving, p.Partition, format.Partition.Compare)
 		return !found
 	})
@@ -123,7 +123,8 @@ func (c *Chores) wrap(ctx context.Context, to format.LaneID, cargo fold.Cargo) (
 		s.history.AddPack(notice, func(format.Partition) bool { return true })
 	}
 	var parcel format.Parcel
-	for _, p := range s.partitions {
+	for _, shared := range s.partitions {
+		p := *shared
 		p.Runs, p.Parts = nil, p.Parts.Packed(p.End)
 		c.inspect(func(state *fold.State) {
 			if held := state.Held(p.Partition); held != nil {

@@ -118,7 +118,7 @@ func (c *Chores) idleTables(limits producers.SpillLimits, room int) (tables []*p
 		}
 		c.inspect(func(s *fold.State) {
 			if p := s.Held(d.name); p != nil {
-				table := p.Producers.Idle(&p.PartitionState, fold.Seconds(s.ClockMillis), idleSeconds, pressed)
+				table := p.Producers.Idle(p.PartitionState, fold.Seconds(s.ClockMillis), idleSeconds, pressed)
 				table.LeaderEpoch, looked[d.name] = s.LeaderEpochOf(p), fold.Seconds(s.ClockMillis)
 				tables, entriesLeft, excess = append(tables, table), entriesLeft-d.entries, excess-len(table.Entries)
 			}

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"maps"
-	"slices"
 
 	"driftlog/internal/format"
 	"driftlog/internal/log/chain"
@@ -16,11 +15,9 @@ func (s *State) Bare() *State {
 	bare := NewState(s.Lane)
 	bare.Tip, bare.CatalogSlots, bare.Version, bare.Needs = s.Tip, s.CatalogSlots, s.Version, s.Needs
 	bare.order, bare.history, bare.moves, bare.departed = s.order, *s.history.Snapshot(), s.moves, maps.Clone(s.departed)
-	for name, p := range s.partitions {
-		copied := &Partition{PartitionState: p.PartitionState}
-		copied.Runs, copied.Epochs = slices.Clip(p.Runs), slices.Clip(p.Epochs)
-		copied.Parts.Aborts = slices.Clip(p.Parts.Aborts)
-		bare.partitions[name] = copied
+	bare.partitions = make(map[format.Partition]*Partition, len(s.partitions))
+	for _, shared := range s.Share() {
+		bare.partitions[shared.Partition] = &Partition{PartitionState: shared}
 	}
 	for shard := range s.shards {
 		bare.shards[shard] = map[string][]byte{}
@@ -54,8 +51,18 @@ func LoadBare(ctx context.Context, client store.Client, lane format.LaneID, next
 	if err != nil {
 		return nil, err
 	}
-	root.Producers = nil
-	return restore(root).Bare(), nil
+	return restoreBare(root), nil
+}
+
+// restoreBare makes no second copy, since a wide lane's state takes many megabytes.
+func restoreBare(root *format.Checkpoint) *State {
+	root.Producers, root.SetAside, root.SweptTo = nil, nil, ""
+	for i := range root.Shards {
+		root.Shards[i].Records = map[string][]byte{}
+	}
+	bare := restore(root)
+	bare.unpackedBytes = 0
+	return bare
 }
 
 // ReadBare folds a lane up to its first empty slot. With an error it returns as much as it has read.
@@ -92,5 +99,5 @@ func Borrow(lane format.LaneID, lent []byte) (*State, error) {
 	} else if root.Lane != lane {
 		return nil, format.Damaged("is an image of lane %d", root.Lane)
 	}
-	return restore(root).Bare(), nil
+	return restoreBare(root), nil
 }

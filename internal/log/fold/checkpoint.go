@@ -46,14 +46,12 @@ func ContinueCheckpoints(ctx context.Context, client store.Client, bounds format
 	return written, err
 }
 
-// checkpoint is all but the producers. It shares the partitions' slices, whose elements never change.
+// checkpoint is all but the producers. No later segment changes it.
 func (s *State) checkpoint() *format.Checkpoint {
 	c := &format.Checkpoint{
 		Lane: s.Lane, Next: s.Next, Owner: s.Owner, Nonce: s.Nonce, ClockMillis: s.ClockMillis, CatalogSlots: s.CatalogSlots, Version: s.Version,
 		History: s.history.Save(), SetAside: s.setAside, SweptTo: s.sweptTo, Moves: s.moves, Departures: s.Departures(), Needs: s.Needs,
-	}
-	for _, p := range s.order {
-		c.Partitions = append(c.Partitions, s.partitions[p].PartitionState)
+		Partitions: s.Share(),
 	}
 	for _, shard := range s.Shards() {
 		c.Shards = append(c.Shards, format.ShardState{Shard: shard, Records: s.Records(shard)})
@@ -84,7 +82,7 @@ func LoadCheckpoint(ctx context.Context, client store.Client, lane format.LaneID
 func restore(c *format.Checkpoint) *State {
 	s := NewState(c.Lane)
 	s.Next, s.Owner, s.Nonce, s.ClockMillis, s.CatalogSlots, s.Version = c.Next, c.Owner, c.Nonce, c.ClockMillis, c.CatalogSlots, c.Version
-	s.Needs = c.Needs
+	s.Needs, s.partitions = c.Needs, make(map[format.Partition]*Partition, len(c.Partitions))
 	for _, p := range c.Partitions {
 		s.partitions[p.Partition] = &Partition{PartitionState: p}
 		s.unpackedBytes += format.BytesOf(p.Runs)

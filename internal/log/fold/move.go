@@ -75,6 +75,7 @@ func (c Cargo) Empty() bool { return len(c.Partitions)+len(c.Shards) == 0 }
 // Holdings is what the lane holds now.
 func (s *State) Holdings() *format.Holdings {
 	h := &format.Holdings{AsOf: s.Next, CatalogSlots: s.CatalogSlots, Moves: s.moves}
+	h.Partitions = slices.Grow(h.Partitions, len(s.order))
 	for _, p := range s.order {
 		h.Partitions = append(h.Partitions, format.HeldPartition{Partition: p, LeaderEpoch: s.LeaderEpoch(p)})
 	}
@@ -175,9 +176,8 @@ func (s *State) adopt(a format.Adoption) error {
 		if s.partitions[name] != nil || len(moved.State.Runs) > 0 || moved.Root != nil && moved.Root.Partition != name {
 			return format.Damaged("adopts partition %v, which is here already or not as it left", name)
 		}
-		p := &Partition{PartitionState: moved.State, Producers: producers.Adopt(moved.Producers, Seconds(s.ClockMillis))}
+		p := &Partition{PartitionState: new(moved.State), Producers: producers.Adopt(moved.Producers, Seconds(s.ClockMillis))}
 		p.PlacedIn, p.AdoptedAt, p.EpochShift = format.NoEpoch, p.End, moved.LeaderEpoch+1-int32(s.Next.Epoch)
-		p.Epochs, p.Parts.Aborts = slices.Clip(p.Epochs), slices.Clip(p.Parts.Aborts)
 		s.partitions[name] = p
 		delete(s.departed, name)
 		if moved.Root != nil {
@@ -194,12 +194,15 @@ func (s *State) adopt(a format.Adoption) error {
 	return nil
 }
 
+// maxParcelPartitions take a few megabytes at each node that folds them. Each is ten times as large in memory as in the store.
+const maxParcelPartitions = 4096
+
 // FirstParcel takes about so many bytes, or else one partition or shard, and says how many it took.
 // It leaves out what is not on the lane.
 func (s *State) FirstParcel(cargo Cargo, targetBytes int) (first, rest Cargo, bytes int) {
 	first.Itinerary, rest.Itinerary = cargo.Itinerary, cargo.Itinerary
 	choose := func(size func() int) *Cargo {
-		if !rest.Empty() {
+		if !rest.Empty() || len(first.Partitions) == maxParcelPartitions {
 			return &rest
 		}
 		more := size()
@@ -226,7 +229,7 @@ func (s *State) FirstParcel(cargo Cargo, targetBytes int) (first, rest Cargo, by
 
 // parcelBytes is about what a partition takes in a parcel, where it has no runs.
 func (s *State) parcelBytes(p *Partition) int {
-	moved := format.MovedPartition{State: p.PartitionState, Root: s.history.Root(p.Partition)}
+	moved := format.MovedPartition{State: *p.PartitionState, Root: s.history.Root(p.Partition)}
 	moved.State.Runs, moved.State.Parts = nil, p.Parts.Packed(p.End)
 	return format.Parcel{Partitions: []format.MovedPartition{moved}}.Bytes() + producerBytes*p.Producers.Len()
 }

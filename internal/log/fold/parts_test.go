@@ -13,7 +13,7 @@ func TestNoTableInACheckpointOverwritesAnother(t *testing.T) {
 	for _, sizes := range [][]int64{{9, 2, 1}, {2, 9, 1}, {1, 2, 9}, {3, 3, 3}} {
 		state := NewState(0)
 		for i, size := range sizes {
-			p := &Partition{PartitionState: format.PartitionState{Partition: format.Partition{Topic: 1, Index: int32(i)}}}
+			p := &Partition{PartitionState: &format.PartitionState{Partition: format.Partition{Topic: 1, Index: int32(i)}}}
 			for offset := range size {
 				p.Producers.Record(format.Sequence{Producer: 100*int64(i) + offset, Count: 1, Offset: offset}, 0)
 			}

@@ -31,6 +31,15 @@ func putRoot(ctx context.Context, client store.Client, bounds format.Bounds, roo
 
 // GetRoot reads what putRoot stored. Its error is ErrCollected if any of that has gone.
 func GetRoot(ctx context.Context, client store.Client, class store.Class, key string) (*format.Checkpoint, error) {
+	return getRoot(ctx, client, class, key, format.DecodeCheckpoint)
+}
+
+// GetOutline is GetRoot without the partitions and the history.
+func GetOutline(ctx context.Context, client store.Client, class store.Class, key string) (*format.Checkpoint, error) {
+	return getRoot(ctx, client, class, key, format.DecodeCheckpointOutline)
+}
+
+func getRoot(ctx context.Context, client store.Client, class store.Class, key string, decode func([]byte) (*format.Checkpoint, error)) (*format.Checkpoint, error) {
 	got := store.Do(ctx, client, store.Request{Op: store.Get, Class: class, Key: key})
 	if kind, _ := got.Peek(); kind == format.KindFragments {
 		fragments, err := store.Decode(got, format.DecodeFragments)
@@ -43,7 +52,7 @@ func GetRoot(ctx context.Context, client store.Client, class store.Class, key st
 		}
 		got = store.Got(joined)
 	}
-	root, err := chain.Decode(got, format.DecodeCheckpoint)
+	root, err := chain.Decode(got, decode)
 	if err == nil && format.CheckpointKey(root.Lane, root.Next) != key {
 		err = format.Damaged("is lane %d's checkpoint at %v", root.Lane, root.Next)
 	}

@@ -17,7 +17,7 @@ type Sighting struct {
 
 // Sight copies a partition that is on the lane.
 func (s *State) Sight(p format.Partition, unpacked Unpacked) Sighting {
-	return Sighting{s.partitions[p].PartitionState, s.Lane, s.history.Root(p), s.LeaderEpoch(p), unpacked}
+	return Sighting{*s.partitions[p].PartitionState, s.Lane, s.history.Root(p), s.LeaderEpoch(p), unpacked}
 }
 
 // Bytes errs on the high side, by what has expired within the first ref or run.

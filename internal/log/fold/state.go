@@ -3,6 +3,7 @@ package fold
 import (
 	"maps"
 	"slices"
+	"sync/atomic"
 
 	"driftlog/internal/format"
 	"driftlog/internal/log/archive"
@@ -25,6 +26,8 @@ type State struct {
 	partitions map[format.Partition]*Partition
 	order      []format.Partition // the keys of partitions, sorted
 	shards     map[format.Shard]map[string][]byte
+	// sharings counts the calls of Share, which may run side by side.
+	sharings atomic.Uint64
 
 	history       archive.History
 	unpackedBytes int64
@@ -37,8 +40,11 @@ type State struct {
 
 // A Partition is all that a lane knows of one.
 type Partition struct {
-	format.PartitionState
-	Producers producers.Table
+	// PartitionState may be shared, so it is changed only after [State.edit]. The next segment may replace it.
+	*format.PartitionState
+	// unsharedAt is one more than what the State's sharings were when that was made for this partition alone, or else 0.
+	unsharedAt uint64
+	Producers  producers.Table
 	// Legacy is nil unless one has been folded since the last run. No checkpoint has it.
 	Legacy *format.Legacy
 }
@@ -56,16 +62,41 @@ func NewState(lane format.LaneID) *State {
 // Partitions returns the lane's partitions in order. The caller must not change the slice.
 func (s *State) Partitions() []format.Partition { return s.order }
 
-// Partition returns a partition's state, or nil if it is not on this lane. The caller must not change it.
+// Partition returns a partition's state, or nil if it is not on this lane. The caller must not change it,
+// or keep it past the next segment.
 func (s *State) Partition(p format.Partition) *format.PartitionState {
 	if part := s.partitions[p]; part != nil {
-		return &part.PartitionState
+		return part.PartitionState
 	}
 	return nil
 }
 
 // Held is Partition, with its producers.
 func (s *State) Held(p format.Partition) *Partition { return s.partitions[p] }
+
+// Share returns the partitions' states, in order. No later segment changes them. So chores, checkpoints and
+// replicas cost a word a partition, and a copy only of those that are written to meanwhile.
+func (s *State) Share() (states []*format.PartitionState) {
+	s.sharings.Add(1)
+	states = slices.Grow(states, len(s.order))
+	for _, name := range s.order {
+		states = append(states, s.partitions[name].PartitionState)
+	}
+	return states
+}
+
+// edit is Held for a partition whose state is about to change.
+func (s *State) edit(name format.Partition) *Partition {
+	p := s.partitions[name]
+	if now := s.sharings.Load() + 1; p != nil && p.unsharedAt != now {
+		own := *p.PartitionState
+		if p.unsharedAt == 0 { // another State may append to the same arrays
+			own.Runs, own.Epochs, own.Parts.Aborts = slices.Clip(own.Runs), slices.Clip(own.Epochs), slices.Clip(own.Parts.Aborts)
+		}
+		p.PartitionState, p.unsharedAt = &own, now
+	}
+	return p
+}
 
 // HasShard reports whether a shard is on the lane.
 func (s *State) HasShard(shard format.Shard) bool { return s.shards[shard] != nil }
@@ -135,7 +166,7 @@ func (s *State) apply(segment *format.Segment) error {
 }
 
 func (s *State) applyRun(run *format.Run, from int32) error {
-	p := s.partitions[run.Partition]
+	p := s.edit(run.Partition)
 	if p == nil {
 		return format.Damaged("appends to partition %v, which is not on the lane", run.Partition)
 	}
@@ -194,7 +225,7 @@ func (s *State) place(segment *format.Segment) error {
 		if s.partitions[p] != nil {
 			return format.Damaged("places partition %v a second time", p)
 		}
-		s.partitions[p] = &Partition{PartitionState: format.PartitionState{Partition: p, PlacedIn: s.Next.Epoch}}
+		s.partitions[p] = &Partition{PartitionState: &format.PartitionState{Partition: p, PlacedIn: s.Next.Epoch}}
 	}
 	for _, shard := range placement.Shards {
 		if s.shards[shard] != nil {
@@ -204,7 +235,7 @@ func (s *State) place(segment *format.Segment) error {
 	}
 	for name, p := range s.partitions {
 		if slices.Contains(placement.Dropped, name.Topic) {
-			s.dropRuns(p, p.End)
+			s.dropRuns(s.edit(name), p.End)
 			s.history.Drop(name)
 			delete(s.partitions, name)
 		}
@@ -220,7 +251,7 @@ func (s *State) place(segment *format.Segment) error {
 }
 
 func (s *State) sortPartitions() {
-	s.order = slices.SortedFunc(maps.Keys(s.partitions), format.Partition.Compare)
+	s.order = format.SortedPartitions(s.partitions)
 }
 
 // Seconds is a reading of a lane's clock, as producers' entries have it.

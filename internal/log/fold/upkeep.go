@@ -43,7 +43,7 @@ func (s *State) applyUpkeep(u format.Upkeep) error {
 		}
 	}
 	for _, trim := range u.Trims {
-		p := s.partitions[trim.Partition]
+		p := s.edit(trim.Partition)
 		if p == nil {
 			continue
 		}
@@ -59,8 +59,8 @@ func (s *State) applyUpkeep(u format.Upkeep) error {
 		s.sweptTo = u.SweptTo
 	}
 	if u.Raise {
-		for _, p := range s.partitions {
-			p.EpochShift++
+		for _, name := range s.order {
+			s.edit(name).EpochShift++
 		}
 	}
 	return nil
@@ -68,7 +68,7 @@ func (s *State) applyUpkeep(u format.Upkeep) error {
 
 func (s *State) applyPack(notice format.PackNotice) error {
 	for _, entry := range notice.Entries {
-		p := s.partitions[entry.Partition]
+		p := s.edit(entry.Partition)
 		if p == nil {
 			continue
 		}
@@ -102,7 +102,7 @@ func (s *State) dropRuns(p *Partition, offset int64) {
 // applySpills skips a partition that has left, even if it has come back: its spills may have changed.
 func (s *State) applySpills(notices []format.SpillNotice) {
 	for _, notice := range notices {
-		if p := s.partitions[notice.Partition]; p != nil && s.LeaderEpochOf(p) == notice.LeaderEpoch {
+		if p := s.edit(notice.Partition); p != nil && s.LeaderEpochOf(p) == notice.LeaderEpoch {
 			p.Spills = p.Spills.With(notice)
 			p.Producers.DropSpilled(p.Spills)
 		}

@@ -19,8 +19,6 @@ type cursor struct {
 	drafted   []*Append
 	// appendTime is the latest that a batch was given. It does not go back, even if the clock does.
 	appendTime int64
-	// producers are those that have a batch that is not committed yet.
-	producers map[int64]uncommitted
 
 	// spilling is an offset. Entries before it may have left the table by the time that a new batch is folded.
 	spilling int64
@@ -172,7 +170,7 @@ func (o *Owner) cursor(p format.Partition) *cursor {
 		if committed == nil {
 			return nil
 		}
-		c = &cursor{committed: committed, end: committed.End, producers: map[int64]uncommitted{}, arrived: order.FenceAfter(o.arrivedAt)}
+		c = &cursor{committed: committed, end: committed.End, arrived: order.FenceAfter(o.arrivedAt)}
 		c.past = o.inherit(c)
 		o.cursors[p] = c
 	}
@@ -182,7 +180,7 @@ func (o *Owner) cursor(p format.Partition) *cursor {
 // admit reports whether an idempotent batch is its producer's next. If not, it sees to the answer.
 func (o *Owner) admit(c *cursor, a *Append) bool {
 	sequence := producers.SequenceOf(a.Batch, a.Digest, c.end)
-	ahead, isAhead := c.producers[sequence.Producer]
+	ahead, isAhead := o.uncommitted[a.producer()]
 	last, inTable := &ahead.Producer, true
 	if !isAhead {
 		last = c.committed.Producers.Find(sequence.Producer)
@@ -229,7 +227,7 @@ func (o *Owner) admit(c *cursor, a *Append) bool {
 		if a.recalled != nil {
 			a.recalled.Overtaken = true
 		}
-		c.producers[sequence.Producer] = uncommitted{producers.After(last, sequence), o.Drafting().Slot}
+		o.uncommitted[a.producer()] = uncommitted{producers.After(last, sequence), o.Drafting().Slot}
 		return true
 	case producers.Retry:
 		o.answerRetry(c, a, original)
@@ -284,7 +282,7 @@ func (o *Owner) answerRetry(c *cursor, a *Append, original int64) {
 	} else if original < c.committed.End {
 		o.Answer(a.outcome(nil))
 	} else {
-		o.AwaitSlot(c.producers[a.Batch.ProducerID()].slot, a.doubtful(nil))
+		o.AwaitSlot(o.uncommitted[a.producer()].slot, a.doubtful(nil))
 	}
 }
 
@@ -345,10 +343,9 @@ func (o *Owner) refuseForGood(a *Append, err error) {
 // retireCursors forgets what a commit has made the state's business.
 func (o *Owner) retireCursors(segment *format.Segment) {
 	for _, run := range segment.Runs {
-		producers := o.cursors[run.Partition].producers
 		for _, s := range run.Sequences {
-			if producers[s.Producer].Offset == s.Offset {
-				delete(producers, s.Producer)
+			if producer := (producerOf{run.Partition, s.Producer}); o.uncommitted[producer].Offset == s.Offset {
+				delete(o.uncommitted, producer)
 			}
 		}
 	}

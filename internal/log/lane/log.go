@@ -37,8 +37,12 @@ func (l *Log) apply(segment *format.Segment) error {
 func (l *Log) Followed(later *fold.State) *Log {
 	next := NewLog(later)
 	for _, p := range later.Partitions() {
-		next.packed[p] = l.packed[p]
-		next.packed.keep(l.state, p, later.History().Root(p).End())
+		if runs := l.packed[p]; len(runs) > 0 {
+			next.packed[p] = runs
+		}
+		if held := l.state.Held(p); held != nil && len(held.Runs) > 0 {
+			next.packed.keep(l.state, p, later.History().Root(p).End())
+		}
 	}
 	return next
 }

@@ -75,10 +75,12 @@ type Owner struct {
 
 	draft   draft
 	cursors map[format.Partition]*cursor
-	raises  raises
-	clients order.Clients
-	broken  broken
-	reuses  reuses
+	// uncommitted has the producers with a batch that is not committed yet. A map in each cursor would take a kilobyte a partition.
+	uncommitted map[producerOf]uncommitted
+	raises      raises
+	clients     order.Clients
+	broken      broken
+	reuses      reuses
 	// resenders are for [Owner.repeatsItself].
 	resenders map[producerOf]resender
 	parts     parts
@@ -138,8 +140,9 @@ type Commit struct {
 func NewOwner(state *fold.State, limits Limits, now time.Duration) *Owner {
 	o := &Owner{
 		Log: *NewLog(state), limits: limits, cutAt: math.MaxInt64, cursors: map[format.Partition]*cursor{}, now: now, arrivedAt: now,
-		gates:   gates{catalogSlots: state.CatalogSlots, dropped: map[format.TopicID]bool{}},
-		backlog: backlog{recalling: map[producerOf]*recalling{}},
+		uncommitted: map[producerOf]uncommitted{},
+		gates:       gates{catalogSlots: state.CatalogSlots, dropped: map[format.TopicID]bool{}},
+		backlog:     backlog{recalling: map[producerOf]*recalling{}},
 	}
 	o.clients = order.NewClients(orderedLane{o})
 	o.Owner = chain.NewOwner(&state.Tip, content{o}, &o.limits.Limits, now)
@@ -256,7 +259,7 @@ func (c content) Commit(segment *format.Segment, head, body []byte) {
 
 func (c content) End() {
 	o := c.o
-	o.draft, o.cursors, o.closed = draft{}, nil, true
+	o.draft, o.cursors, o.uncommitted, o.closed = draft{}, nil, nil, true
 	for _, producer := range slices.SortedFunc(maps.Keys(o.recalling), producerOf.compare) {
 		o.parked = append(o.parked, o.recalling[producer].waiting...)
 	}

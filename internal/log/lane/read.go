@@ -91,7 +91,7 @@ func (r *Read) OfPacks() archive.Read {
 }
 
 // WentBy reports whether a cold read was sent to the packs that its partition has in a sighting.
-func (r *Read) WentBy(p *fold.Sighting) bool { return r.root == p.Root }
+func (r *Read) WentBy(p *fold.Sighting) bool { return r.root.Equal(p.Root) }
 
 // TakeCold takes the answer to that.
 func (r *Read) TakeCold(cold *archive.Read) {
@@ -219,5 +219,5 @@ func (l *Log) serve(partition format.Partition, leaderEpoch int32) (*format.Part
 	if leaderEpoch != AnyLeaderEpoch && leaderEpoch > l.state.LeaderEpochOf(p) {
 		return nil, ErrNewLeaderEpoch
 	}
-	return &p.PartitionState, nil
+	return p.PartitionState, nil
 }

@@ -77,7 +77,7 @@ func (a *Append) mayBeResent() bool {
 func (o *Owner) beginsAfresh(c *cursor, a *Append, last *format.Producer, spill format.SpillRef) bool {
 	switch r := a.recalled; {
 	case last.Offset >= c.committed.End: // the log has only what is committed
-		o.AwaitSlot(c.producers[last.ID].slot, a.doubtful(ErrUnrecalled))
+		o.AwaitSlot(o.uncommitted[a.producer()].slot, a.doubtful(ErrUnrecalled))
 	case r == nil || r.Batch != producers.NameOf(a.Batch, a.Digest) || !r.Compares() || r.Entry.Offset != last.Offset || !r.Comparison.Made && r.Err == nil:
 		r = o.recall(c, a, spill, c.end)
 		r.Entry = new(*last)

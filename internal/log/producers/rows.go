@@ -31,8 +31,8 @@ func (r *rows) add(entry format.Producer) {
 		r.blocks = append(r.blocks, nil)
 	}
 	last := &r.blocks[len(r.blocks)-1]
-	if len(*last) == cap(*last) { // append would leave a quarter spare
-		*last = append(make([]format.Producer, 0, min(blockRows, len(*last)+r.len/10+4)), *last...)
+	if len(*last) == cap(*last) { // append would leave a quarter spare, and in a wide cluster most tables have one entry
+		*last = append(make([]format.Producer, 0, min(blockRows, len(*last)+r.len/10+min(r.len+1, 4))), *last...)
 	}
 	*last, r.len = append(*last, entry), r.len+1
 }
