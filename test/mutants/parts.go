@@ -44,7 +44,7 @@ var partMutants = []mutant{
 	},
 	{
 		name: "parts: leave them out of checkpoints", file: "format/checkpoint.go",
-		text: "taggedParts(20, partitions),",
+		text: "taggedParts(20, c.Partitions),",
 		with: "",
 	},
 	{
