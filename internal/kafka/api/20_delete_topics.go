@@ -8,6 +8,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"driftlog/internal/auth"
+	"driftlog/internal/kafka/wire"
 )
 
 func (s *Server) deleteTopics(ctx context.Context, req *kmsg.DeleteTopicsRequest) kmsg.Response {
@@ -16,9 +17,10 @@ func (s *Server) deleteTopics(ctx context.Context, req *kmsg.DeleteTopicsRequest
 	}
 	resp := kmsg.NewPtrDeleteTopicsResponse()
 	finder := s.newTopicFinder(ctx, auth.Delete)
-	resp.Topics = sideBySide(req.Topics, func(asked kmsg.DeleteTopicsRequestTopic) kmsg.DeleteTopicsResponseTopic {
+	refOf := func(asked kmsg.DeleteTopicsRequestTopic) wire.TopicRef { return nameOrID(asked.Topic, asked.TopicID) }
+	resp.Topics = sideBySide(withoutRepeats(req.Topics, refOf), func(asked kmsg.DeleteTopicsRequestTopic) kmsg.DeleteTopicsResponseTopic {
 		outcome := kmsg.DeleteTopicsResponseTopic{Topic: asked.Topic, TopicID: asked.TopicID}
-		topic, err := finder.newest(nameOrID(asked.Topic, asked.TopicID))
+		topic, err := finder.newest(refOf(asked))
 		if err == nil {
 			outcome.Topic, outcome.TopicID = &topic.Name, topic.UUID
 			err = s.backend.Admin.DeleteTopic(ctx, topic.ID)

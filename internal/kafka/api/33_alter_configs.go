@@ -16,9 +16,12 @@ import (
 
 func (s *Server) alterConfigs(ctx context.Context, req *kmsg.AlterConfigsRequest) kmsg.Response {
 	resp := kmsg.NewPtrAlterConfigsResponse()
-	finder := s.newTopicFinder(ctx, auth.AlterConfigs)
+	keyOf := func(r kmsg.AlterConfigsRequestResource) resourceKey {
+		return resourceKey{r.ResourceType, r.ResourceName}
+	}
+	altering := s.newAlteration(ctx, repeats(req.Resources, keyOf), req.ValidateOnly)
 	resp.Resources = sideBySide(req.Resources, func(asked kmsg.AlterConfigsRequestResource) kmsg.AlterConfigsResponseResource {
-		err := s.configure(finder, resourceKey{asked.ResourceType, asked.ResourceName}, req.ValidateOnly, func(overrides map[string]string) {
+		err := altering.configure(keyOf(asked), func(overrides map[string]string) {
 			clear(overrides)
 			for _, config := range asked.Configs {
 				if config.Value != nil {
@@ -38,11 +41,27 @@ var (
 	errGroupSetting = compat.Refuse(kerr.InvalidConfig.Code, "settings for one group are not supported")
 )
 
-func (s *Server) configure(finder *topicFinder, key resourceKey, dryRun bool, edit func(overrides map[string]string)) error {
+// An alteration is one request to change settings.
+type alteration struct {
+	admin  Admin
+	finder *topicFinder
+	// repeated resources are refused, since their changes would be made in any order.
+	repeated map[resourceKey]bool
+	dryRun   bool
+}
+
+func (s *Server) newAlteration(ctx context.Context, repeated map[resourceKey]bool, dryRun bool) alteration {
+	return alteration{s.backend.Admin, s.newTopicFinder(ctx, auth.AlterConfigs), repeated, dryRun}
+}
+
+func (a alteration) configure(key resourceKey, edit func(overrides map[string]string)) error {
+	finder := a.finder
 	if err := key.check(finder.caller, auth.AlterConfigs); err != nil {
 		return err
 	}
 	switch {
+	case a.repeated[key]:
+		return errRepeated
 	case key.kind == kmsg.ConfigResourceTypeGroupConfig:
 		return unlessNothingIsSet(edit, errGroupSetting)
 	case key.kind == kmsg.ConfigResourceTypeBroker && key.name != "":
@@ -52,13 +71,13 @@ func (s *Server) configure(finder *topicFinder, key resourceKey, dryRun bool, ed
 		if err := cmp.Or(finder.catchUp(), key.check(finder.caller, auth.AlterConfigs)); err != nil {
 			return err
 		}
-		return s.backend.Admin.ConfigureCluster(finder.ctx, edit, dryRun)
+		return a.admin.ConfigureCluster(finder.ctx, edit, a.dryRun)
 	}
 	topic, err := finder.newest(wire.TopicRef{Name: key.name})
 	if err != nil {
 		return err
 	}
-	return s.backend.Admin.ConfigureTopic(finder.ctx, topic.ID, edit, dryRun)
+	return a.admin.ConfigureTopic(finder.ctx, topic.ID, edit, a.dryRun)
 }
 
 // unlessNothingIsSet is for what can have no overrides. Tools still delete some, as kafka-reassign-partitions does its throttles.

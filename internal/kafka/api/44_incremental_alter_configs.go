@@ -11,7 +11,6 @@ import (
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
 
-	"driftlog/internal/auth"
 	"driftlog/internal/kafka/compat"
 )
 
@@ -34,11 +33,14 @@ func (s *Server) weighAlteredConfigs(_ *call, req *kmsg.IncrementalAlterConfigsR
 
 func (s *Server) incrementalAlterConfigs(ctx context.Context, req *kmsg.IncrementalAlterConfigsRequest) kmsg.Response {
 	resp := kmsg.NewPtrIncrementalAlterConfigsResponse()
-	finder := s.newTopicFinder(ctx, auth.AlterConfigs)
+	keyOf := func(r kmsg.IncrementalAlterConfigsRequestResource) resourceKey {
+		return resourceKey{r.ResourceType, r.ResourceName}
+	}
+	altering := s.newAlteration(ctx, repeats(req.Resources, keyOf), req.ValidateOnly)
 	resp.Resources = sideBySide(req.Resources, func(asked kmsg.IncrementalAlterConfigsRequestResource) kmsg.IncrementalAlterConfigsResponseResource {
 		err := checkChanges(asked.Configs)
 		if err == nil {
-			err = s.configure(finder, resourceKey{asked.ResourceType, asked.ResourceName}, req.ValidateOnly, func(overrides map[string]string) {
+			err = altering.configure(keyOf(asked), func(overrides map[string]string) {
 				for _, change := range asked.Configs {
 					applyChange(overrides, change)
 				}
