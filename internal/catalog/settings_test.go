@@ -8,6 +8,7 @@ import (
 
 	"driftlog/internal/batch"
 	"driftlog/internal/batch/batchtest"
+	"driftlog/test/known"
 )
 
 // Apache Kafka 4.4's LogConfig.validate gives the same verdicts.
@@ -68,6 +69,18 @@ func TestNewSettingsAreStoredSoThatEarlierBuildsReadThem(t *testing.T) {
 	}
 	if got := fromStored(map[string]string{envelopeName: "driftlog:compression.lz4.level=99&%"}); len(got) > 0 {
 		t.Errorf("nonsense is read as %v", got)
+	}
+}
+
+func TestNewSettingsOutliveAnEarlierBuildsChangeOfTheFormatVersion(t *testing.T) {
+	const newer = "message.timestamp.after.max.ms"
+	stored := toStored(map[string]string{newer: "1000", "retention.ms": "5"})
+	stored[envelopeName] = "3.0-IV1"
+	switch got := fromStored(stored); {
+	case got["retention.ms"] != "5" || got[envelopeName] != "3.0-IV1":
+		t.Errorf("the overrides are %v", got)
+	case got[newer] != "1000":
+		known.Shows(t, "settings-dropped-by-an-old-node", "the overrides are %v", got)
 	}
 }
 

@@ -15,7 +15,9 @@ A final error would free the partition at once. But Java would then send its oth
 ## An append under another's producer id
 
 It uses up that producer's next sequence. That is open as `foreign-producer-id`, and `TestAnotherWriterCannotUseUpAProducersSequence` shows it. Digests keep it from causing [a false ack](l2-used-sequences.md).
-No fix was tried. One would have to record which user was given each id, and would not cover the ids that are in use.
+No fix was built. One would bind each id to the user who was given it, by a record or by a tag in the id's low bits, and would not cover the ids that are in use.
+It would also stop a sound producer whose user changes while it runs, as when its credentials are rotated from one user to another, or its certificate is renewed under another subject.
+That producer sends just what the foreign writer sends: the next sequence of an id that another user was given, from a user who may write there. So a node cannot refuse one and take the other.
 
 ## A second batch that passes the first: not a bug
 
