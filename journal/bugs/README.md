@@ -187,7 +187,7 @@ T transactions, H a hang, S security, M memory, P a promise of time, and C a tes
 | [commits-that-clients-give-up](commits-that-clients-give-up.md) | Commits that clients give up, at a frozen or a dead node (open) |
 | [kafkajs-commit-fails](kafkajs-commit-fails.md) | KafkaJS's commit failed if a marker took 15 s |
 | [kafkajs-ends-next-transaction](kafkajs-ends-next-transaction.md) | Could a node's repeat of KafkaJS's EndTxn end its next transaction? (no bug) |
-| [transactions-on-a-slow-store](transactions-on-a-slow-store.md) | No commit is answered while the store takes over 3 s (open) |
+| [transactions-on-a-slow-store](transactions-on-a-slow-store.md) | No commit is answered while the store takes over 3 s (narrowed) |
 | [slow-owner-in-a-crew](slow-owner-in-a-crew.md) | A node with a slow link kept its lane while it sat in a strained crew |
 | [kafkajs-empty-send](kafkajs-empty-send.md) | KafkaJS was told that sends and commits succeeded, and nothing was stored |
 | [partial-listings](partial-listings.md) | A part of the groups was listed as all of them |
@@ -215,7 +215,7 @@ T transactions, H a hang, S security, M memory, P a promise of time, and C a tes
 | [settings-not-asked-again](settings-not-asked-again.md) | One node's short fault ended a starting Kafka Connect worker |
 | [reframed-get](reframed-get.md) | Part of an object was taken for the whole (open in part) |
 | [short-log-dirs](short-log-dirs.md) | DescribeLogDirs left partitions out |
-| [offsets-out-of-retries](offsets-out-of-retries.md) | franz-go ran out of retries for a transaction's offsets (open) |
+| [offsets-out-of-retries](offsets-out-of-retries.md) | franz-go ran out of retries for a transaction's offsets |
 | [lost-spill](lost-spill.md) | A retry was stored again after its producer's spill was lost |
 | [late-retries-and-foreign-ids](late-retries-and-foreign-ids.md) | Retries of deleted batches, and appends under another's producer id (open in part) |
 | [kafkajs-overlapping-sends](kafkajs-overlapping-sends.md) | The refusal after an abort reorders KafkaJS's sends, and fails old Sarama's (open) |
@@ -256,5 +256,5 @@ T transactions, H a hang, S security, M memory, P a promise of time, and C a tes
 | [deleted-topic-stall](deleted-topic-stall.md) | Deleting one topic stalled a Java group for five minutes |
 | [leave-refused](leave-refused.md) | A stopping node refuses a member's leave |
 | [listed-twice](listed-twice.md) | Java listed each transaction twice after a restart |
-| [kafka-python-commits-without](kafka-python-commits-without.md) | kafka-python commits a transaction whose batch has expired (open) |
+| [kafka-python-commits-without](kafka-python-commits-without.md) | kafka-python commits a transaction whose batch has expired (narrowed) |
 | [dating-stall](dating-stall.md) | A late pack waits for a listing while appends wait for it (open) |

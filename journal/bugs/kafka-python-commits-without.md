@@ -1,13 +1,30 @@
-# kafka-python commits a transaction without its event (open)
+# kafka-python commits a transaction without its event (narrowed)
 
 **Found by** an independent test of transactions.
 
-**How it showed.** Twenty producers (3.0.13, with defaults) ran while one node was cut from the store for 8 s, and another was killed and restarted. A few batches were never delivered, though all nodes were back. Each expired after 120 s, and the commit that was waiting for it succeeded. That lost 3 of 272 commits in two runs, 2 of 142 on an earlier build, and none of 74 with no fault. Each had one event, so no torn transaction was shown.
+**How it showed.** Twenty producers (3.0.13, with defaults) ran while one node was cut from the store for 8 s, and another was killed and restarted. A few batches were never delivered, though all nodes were back. Each expired after 120 s, and the commit that was waiting for it succeeded. That lost 3 of 272 commits in two runs, 2 of 142 on an earlier build, and none of 74 with no fault. Each had one event.
 
-**Why the commit passes.** The client's `Sender._dispatch_error` fails a batch that has run out of time with a retriable error, and leaves the transaction's state alone. No batch is then outstanding, so EndTxn goes out. The workaround `aborts-by-itself` says that this client refuses to commit after losing a batch, which is not so for one that expires. It has not been tried on Apache Kafka.
+**Why the commit passes.** The client's `Sender._dispatch_error` fails a batch that has run out of time with a retriable error, and leaves the transaction's state alone. No batch is then outstanding, so the commit goes ahead.
 
-**Why the batch sticks** has not been traced. The last warning of two such producers was that their coordinator was not ready.
+**Why the batch sticks.** The client [drops a request](old-clients-and-dead-coordinators.md) whose coordinator it cannot connect to. If that is AddPartitionsToTxn, the partition stays pending, and its batch is never sent.
+If it was the transaction's first, `next_request_handler` takes the transaction for an empty one, and completes the commit with no EndTxn. We had assumed that a node was answering those commits.
 
-**No fix has been tried,** for lack of time. A lead: refuse this client's commit if it added a partition that has no batch. That would miss the loss of a partition's later batch.
+## The fix
 
-**The test.** `TestKafkaPythonCannotCommitATransactionWhoseBatchHasExpired` is expected to fail. A proxy breaks each connection that brings an append, and the delivery timeout is 5.1 s. It shows the commit, and not the sticking.
+kafka-python adds a topic only when it has an event for it. So its commit aborts the transaction, and gets INVALID_TXN_STATE, if some added topic has no part.
+
+The first idea was to go by partitions. That would refuse sound transactions: with `StickyPartitioner`, `send` adds one partition and then gives the event to another.
+
+**The tests.** `TestKafkaPythonCannotCommitATransactionWhoseBatchHasExpired` has a proxy that breaks each connection which brings an append. `TestKafkaPythonCommitsEventsThatHaveNoKeys` has that partitioner.
+`TestAProducerThatHidesLossesCommitsOnlyWithAPartInEachTopicThatItHasAdded` moves the coordinator.
+
+**The cost.** The error is fatal to that producer. This client has no code for EndTxn that only aborts.
+
+## What is left
+
+**The case that was found is left, and no node can close it.** `TestKafkaPythonCannotCommitATransactionWhoseFirstRequestItHasDropped` shows it against scripted brokers.
+Between the failed dial and the commit's success, the client sends only Metadata, whose errors do not reach its transaction, and one FindCoordinator.
+A fatal code there would end it. But a producer that is starting sends the same bytes, as does one that has queued its request again, and what follows depends on the answer.
+Nor need any node know that a dial has failed. So a node would have to end producers with which nothing is wrong.
+
+A lost batch of a topic that has another is not seen either: the requests are those of a transaction with one event fewer. With the default timeouts, such a transaction times out a minute before its batch does.

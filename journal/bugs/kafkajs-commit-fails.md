@@ -8,8 +8,14 @@
 
 **The test.** `TestKafkaJSsCommitOutlastsALateMarker` holds the marker back for 28 s. It used to for 7.
 
+## With another client id
+
+Any move used to end such a producer at its next commit, however long it had been idle. Clients of that version send no EndTxn behind an Add that is unanswered.
+So an EndTxn now counts as sent after the last Add of its producer that succeeded on its connection, and passes if that came after the move.
+`TestKafkaJSsCommitOutlivesAMoveThatCameBeforeItsAdd` shows it, and `TestAnAddDoesNotLetALateEndTxnPassForANewOne` that a late one is still kept out.
+
 ## What is left
 
-Only a client with `kafkajs` in its id is served so, and has its EndTxn taken on a connection that is older than its coordinator.
+The coordinator may change between a transaction's last Add and its EndTxn. Only a client with `kafkajs` in its id is served so, and has its EndTxn taken on a connection that is older than its coordinator.
 KafkaJS greets only its seed, so on other connections its requests are those of a Sarama that does not name itself. That one does repeat EndTxn, and a late copy would end its next transaction.
 A failed commit is the lesser harm. Left to try: tell them apart by their batches, on a connection that carries both. `TestKafkaJSsCommitOutlivesAMoveWhateverItsClientID` is expected to fail.

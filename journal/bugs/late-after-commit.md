@@ -36,4 +36,8 @@ and [some clients stop](../../test/known/bugs/400-old-transactions-fail.txt) whe
 **Why no refusal closes it.** Take two histories, with a coordinator and a leader on different connections. In both, a producer adds a partition, stores sequence 0, commits, and adds it again. Then sequence 1 arrives on the connection that brought 0.
 In one it was sent before the commit and held up, with the end of its connection behind it. In the other it was sent just now, and nothing is wrong. The nodes have had the same bytes at the same times, so they do the same in both.
 The batch's timestamps are the application's to choose. To store it is wrong in the first history. To refuse it, or close the connection, fails every transaction of a producer that does not retry, such as Sarama 1.38, when nothing is wrong.
-To wait for the connection's end has no bound. Refusing only clients that are known to retry gains nothing, since those do not commit after giving a batch up.
+To wait for the connection's end has no bound.
+
+**A challenge for clients that retry** was thought through, and not built. A node would refuse each transaction's first batch in a partition once, and take only its repeat.
+Java, librdkafka and Sarama gain nothing, since they do not commit after giving a batch up. kafka-python and franz-go can, but no request says how many retries a client has left.
+With `retries=1` or `RecordRetries(1)` the challenge takes the last, and with none it fails every transaction, when nothing is wrong. So the two histories hold for those clients too.

@@ -1,4 +1,4 @@
-# No commit is answered while the store takes over 3 s (open)
+# No commit is answered while the store takes over 3 s (narrowed)
 
 **Found by** a reading of the fix for [early answers to EndTxn](early-end-txn.md), and then reproduced in virtual time.
 
@@ -8,7 +8,9 @@
 
 **Why a repeat cannot simply use the last one's trip.** Without KIP-890, a zombie would take the next transaction's EndTxn for a repeat, and report a commit that it had not made (`TestAZombieAnswersNoEnd`).
 
-**Left to try.** Under KIP-890 the epoch names the transaction, so that would be safe. It would move the limit only to 3.5 s, where [other requests to a coordinator](start-on-a-slow-store.md) stop too.
-The fix for both is a wait that grows with the store's measured latency. Neither was built.
+**The fix, under KIP-890.** There the epoch names the transaction. So once its outcome and its markers are committed, a repeat is answered from memory. A zombie's answer is true too. That costs nothing.
 
-**The test.** `TestTransactionsGoOnWhileTheStoreIsSlowButAnswers` is expected to fail at 3.2 s.
+**What is left.** Without KIP-890, and for InitProducerId, a longer wait would move the limit only to 3.5 s, where [other requests to a coordinator](start-on-a-slow-store.md) stop too.
+The fix for both is a wait that grows with the store's measured latency. That was not built.
+
+**The test.** `TestTransactionsGoOnWhileTheStoreIsSlowButAnswers` has trips of 2, 3.2 and 5 s. Without KIP-890 it is expected to fail at the last two.

@@ -7,7 +7,6 @@ import (
 	"github.com/twmb/franz-go/pkg/kgo"
 
 	"driftlog/internal/tools/localcluster"
-	"driftlog/test/known"
 )
 
 func TestARestoredClusterGivesNoTransactionalProducerTheEpochOfOneFromAfterTheCopy(t *testing.T) {
@@ -22,6 +21,6 @@ func TestARestoredClusterGivesNoTransactionalProducerTheEpochOfOneFromAfterTheCo
 	startProducer(original)
 	must(t, os.CopyFS(copied, os.DirFS(original)))
 	if zombie := startProducer(original); startProducer(copied) == zombie {
-		known.Shows(t, "restored-epochs", "both producers have the id and epoch %v", zombie)
+		t.Errorf("both producers have the id and epoch %v", zombie)
 	}
 }

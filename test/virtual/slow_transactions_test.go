@@ -19,7 +19,7 @@ import (
 func TestTransactionsGoOnWhileTheStoreIsSlowButAnswers(t *testing.T) {
 	const slow, slower = 2 * time.Second, 3200 * time.Millisecond
 	for protocol, versions := range map[string]*kversion.Versions{"TV1": kversion.V3_6_0(), "TV2": kversion.Stable()} {
-		for _, latency := range []time.Duration{slow, slower} {
+		for _, latency := range []time.Duration{slow, slower, 5 * time.Second} {
 			t.Run(fmt.Sprint(protocol, "-", latency), func(t *testing.T) {
 				virtual.Run(t, func(t *testing.T, c *virtual.Cluster) {
 					c.Start(1)
@@ -31,7 +31,7 @@ func TestTransactionsGoOnWhileTheStoreIsSlowButAnswers(t *testing.T) {
 					defer c.Store.Fault(func(_ virtual.Request, fate *virtual.Fate) { fate.Latency = latency })()
 					ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 					defer cancel()
-					if err := producer.EndTransaction(ctx, kgo.TryCommit); err != nil && latency == slower && ctx.Err() != nil {
+					if err := producer.EndTransaction(ctx, kgo.TryCommit); err != nil && latency >= slower && protocol == "TV1" && ctx.Err() != nil {
 						known.Shows(t, "transactions-on-a-slow-store", "with trips of %v, the commit is put off for a minute", latency)
 					} else if err != nil {
 						t.Fatal(err)

@@ -90,14 +90,14 @@ func (a *author) end(how func(kgo.TransactionEndTry) (committed bool, _ error)) 
 	if failure := a.failure.Load(); failure != nil {
 		err = *failure
 	}
-	commits, committed, began := a.begun%oneAbortIn != 0, false, time.Now()
+	commits, committed := a.begun%oneAbortIn != 0, false
 	if err == nil {
 		if commits {
 			a.record(history.Entry{Kind: history.Committing})
 		}
 		committed, err = how(kgo.TransactionEndTry(commits))
 	}
-	switch bug, open := known.Find(bugOfOffsets(err, time.Since(began))); {
+	switch bug, open := known.Find(bugOfOffsets(err)); {
 	case open:
 		a.record(history.Entry{Kind: history.Ended, Outcome: history.WasAborted})
 		a.load.cluster.t.Log(bug.Shown(err.Error()))
@@ -113,15 +113,10 @@ func (a *author) end(how func(kgo.TransactionEndTry) (committed bool, _ error)) 
 	return err == nil
 }
 
-// bugOfOffsets names the known bug, if any, that has this error from an end that took so long.
-func bugOfOffsets(err error, took time.Duration) string {
-	const retriesLast = 25 * time.Second // franz-go's 30, less the backoff that would pass them
-	switch {
-	case err == nil || !strings.HasPrefix(err.Error(), "unable to commit transaction offsets"):
-	case errors.Is(err, syscall.ECONNREFUSED):
+// bugOfOffsets names the known bug, if any, that has this error.
+func bugOfOffsets(err error) string {
+	if errors.Is(err, syscall.ECONNREFUSED) && strings.HasPrefix(err.Error(), "unable to commit transaction offsets") {
 		return "offsets-refused-twice"
-	case errors.Is(err, syscall.ECONNRESET) && took >= retriesLast:
-		return "offsets-out-of-retries"
 	}
 	return ""
 }

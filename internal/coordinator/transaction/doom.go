@@ -5,6 +5,7 @@ import (
 
 	"driftlog/internal/coordinator/deputy"
 	"driftlog/internal/coordinator/shard"
+	"driftlog/internal/format"
 	"driftlog/internal/log/part"
 )
 
@@ -33,3 +34,20 @@ func (r DoomRequest) apply(m *machine, ticket shard.Ticket, on part.Connection) 
 
 // mayWrite is false between two transactions of one epoch, when any batch must be a late one.
 func (t *id) mayWrite() bool { return len(t.added) > 0 || t.lastEpoch != t.current || t.addsUnknown }
+
+// lacksTopic reports whether some topic has been added and has no part. A partition would prove nothing:
+// kafka-python adds one for an event with no key, and then gives that event to another.
+func (t *id) lacksTopic() bool {
+	written := map[format.TopicID]bool{}
+	for name := range t.parts {
+		if !name.IsGroup() {
+			written[name.Partition.Topic] = true
+		}
+	}
+	for p := range t.added {
+		if !p.IsGroup() && !written[p.Partition.Topic] && !t.machine.gone(p) {
+			return true
+		}
+	}
+	return false
+}

@@ -6,6 +6,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kerr"
 
 	"driftlog/internal/coordinator/shard"
+	"driftlog/internal/format"
 	"driftlog/internal/log/part"
 )
 
@@ -38,6 +39,26 @@ func TestADoomedTransactionOnlyAbortsAndTheNextCommits(t *testing.T) {
 				answer(r, added)
 				answer(r, end(r, next, commit))
 			})
+		})
+	}
+}
+
+func TestAProducerThatHidesLossesCommitsOnlyWithAPartInEachTopicThatItHasAdded(t *testing.T) {
+	other := part.Name{Place: part.Place{Partition: format.Partition{Topic: 2}}}
+	for idle, refused := range map[part.Name]bool{other: true, b: false, {Place: part.Place{Group: "readers"}}: false} {
+		withMoves(t, func(r *rig, step func()) {
+			p := r.start()
+			answer(r, r.add(p, a, idle))
+			r.enlist(p, a)
+			step()
+			ended := r.End(EndRequest{ID: ledger, From: p, Commit: true, SentOnce: true, HidesLosses: true})
+			if refused {
+				wantRefusal(r, ended, kerr.InvalidTxnState)
+				r.finish(part.Abort, p, a)
+			} else {
+				r.finish(part.Commit, p, a)
+				answer(r, ended)
+			}
 		})
 	}
 }

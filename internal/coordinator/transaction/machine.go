@@ -114,6 +114,10 @@ type id struct {
 
 	// The rest is this owner's.
 	gate part.Gate
+	// inherited says that an earlier owner chose the producer id. If the bucket is a copy, its original may have given out any later epoch of that.
+	inherited bool
+	// stored is the last epoch that is known to be committed.
+	stored Epoch
 	// nonce is in the sweeps that count.
 	nonce uint64
 	// movedOn says that an AddRequest has come since the last outcome, even if it added nothing.
@@ -293,8 +297,9 @@ func (t *id) waitOnceStored(w *waiter, holds func() bool) {
 	t.waiters = append(t.waiters, w)
 	t.sweep(w)
 	t.wakeAt(w.sweepAt)
+	epoch := t.current
 	t.machine.state.Afterwards(func() {
-		stored = true
+		stored, t.stored = true, epoch
 		t.settle()
 	})
 }

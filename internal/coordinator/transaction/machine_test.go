@@ -32,7 +32,7 @@ func TestAnEndMayBeRepeatedAtAnyVersionAndNotReversed(t *testing.T) {
 	answer(r, r.end(p, commit))
 	wantRefusal(r, r.endEpoch(p, abort), kerr.InvalidTxnState)
 	wantEqual(r, r.state(), "Ongoing")
-	wantRefusal(r, r.endEpoch(Epoch{99, 0}, commit), kerr.InvalidProducerIDMapping)
+	wantRefusal(r, r.endEpoch(Epoch{99, 0}, commit), kerr.ProducerFenced)
 	wantRefusal(r, r.endEpoch(NoEpoch, commit), kerr.InvalidProducerIDMapping)
 }
 

@@ -81,7 +81,7 @@ func beginValue() *format.Encoder {
 }
 
 func (m *machine) add(name string) *id {
-	t := &id{machine: m, name: name, previous: NoEpoch, lastEpoch: NoEpoch, nonce: m.random.Uint64()}
+	t := &id{machine: m, name: name, previous: NoEpoch, lastEpoch: NoEpoch, stored: NoEpoch, nonce: m.random.Uint64()}
 	m.ids[name] = t
 	return t
 }
@@ -187,7 +187,7 @@ func (m *machine) loadRecord(rawKey string, rawValue []byte, gate part.Gate) err
 	case kind == idRecord:
 		t = m.add(name)
 		t.load(value)
-		t.gate, m.idBytes = gate, m.idBytes+recordBytes(rawKey, rawValue)
+		t.gate, t.inherited, m.idBytes = gate, true, m.idBytes+recordBytes(rawKey, rawValue)
 	case t == nil:
 		key.Fail("no such id")
 	case kind == partRecord:

@@ -52,6 +52,9 @@ func (r InitRequest) apply(m *machine, ticket shard.Ticket, _ part.Connection) e
 	case r.From == NoEpoch, r.From == t.current:
 		t.fence()
 		t.previous, t.timeout = r.From, r.Timeout
+		if r.From == NoEpoch && t.inherited {
+			t.current.ProducerID, t.inherited = r.Spare, false // the number goes on, since Flink takes 0 for an id that was never used
+		}
 	case r.From != t.previous:
 		return kerr.ProducerFenced
 	}
@@ -66,10 +69,10 @@ func (m *machine) overworked(t *id) bool {
 	return m.state.Swamped() || m.state.Congested() || t != nil && len(t.waiters) >= maxWaiters
 }
 
-// admit refuses all but the current epoch. The id may be nil.
+// admit refuses all but the current epoch. The id may be nil. Another producer id is fenced too, since it may have been this id's.
 func (t *id) admit(from Epoch) error {
 	switch {
-	case t == nil, from.ProducerID != t.current.ProducerID && (from.ProducerID != t.previous.ProducerID || t.previous == NoEpoch):
+	case t == nil, from.ProducerID < 0:
 		return kerr.InvalidProducerIDMapping
 	case from != t.current, from.Number == spentEpoch:
 		return kerr.ProducerFenced
@@ -86,6 +89,8 @@ type EndRequest struct {
 	OwnEpoch bool
 	// SentOnce says that the producer goes no further in its epoch unless this very request is answered. So it cannot be late, on any connection.
 	SentOnce bool
+	// HidesLosses says that the producer commits though a batch has expired, and adds only topics that it has an event for.
+	HidesLosses bool
 	// Spare is a producer id that nobody has, if NeedsSpare.
 	Spare int64
 }
@@ -125,7 +130,7 @@ func (r EndRequest) apply(m *machine, ticket shard.Ticket, on part.Connection) e
 		return deputy.ErrOldConnection
 	case t.reverses(wish):
 		return kerr.InvalidTxnState
-	case r.Commit && t.doomed: // this protocol has no code that makes every client abort
+	case r.Commit && (t.doomed || r.HidesLosses && t.lacksTopic()): // this protocol has no code that makes every client abort
 		t.endWithinEpoch(aborted)
 		return kerr.InvalidTxnState
 	}
@@ -151,6 +156,10 @@ func (r EndRequest) repeat(t *id, ticket shard.Ticket, wish outcome) error {
 		return kerr.ProducerFenced
 	case t.last != fenced && t.last != wish:
 		return kerr.InvalidTxnState
+	case r.OwnEpoch && !r.NeedsSpare() && t.stored == t.current && t.marked():
+		// The epoch names the transaction, so this is true at a zombie too. On a slow store, another trip would outlast each repeat.
+		t.machine.state.ReplyNow(shard.Reply{Ticket: ticket, Answer: t.current})
+		return nil
 	case t.machine.overworked(t):
 		return kerr.CoordinatorLoadInProgress
 	case r.NeedsSpare():

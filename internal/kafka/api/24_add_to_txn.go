@@ -60,8 +60,10 @@ func (s *Server) addPartitionsToTxn(c *call, req *kmsg.AddPartitionsToTxnRequest
 	replyAfterRepeats(c, attempt, func(_ struct{}, err error) kmsg.Response {
 		if refused {
 			err = kerr.OperationNotAttempted
-		} else if err == nil && appendsHere {
-			c.conn.noteAdded(add.From.ProducerID, add.Places)
+		} else if err == nil {
+			if c.conn.lastAdd.Store(&answeredAdd{req.ProducerID, time.Now()}); appendsHere {
+				c.conn.noteAdded(add.From.ProducerID, add.Places)
+			}
 		}
 		code := c.conn.transactionCode(err, knowsFenced)
 		for _, topic := range resp.Topics {
@@ -90,6 +92,7 @@ func (s *Server) addOffsetsToTxn(c *call, req *kmsg.AddOffsetsToTxnRequest) {
 	attempt := func() shard.Pending[struct{}] { return ifAllowedID(caller, auth.Write, add.ID, ask, add) }
 	replyAfterRepeats(c, attempt, func(_ struct{}, err error) kmsg.Response {
 		if err == nil {
+			c.conn.lastAdd.Store(&answeredAdd{req.ProducerID, time.Now()})
 			c.conn.awaitOffsets(add.ID)
 		}
 		return &kmsg.AddOffsetsToTxnResponse{ErrorCode: c.conn.transactionCode(err, req.Version >= fencedVersion)}

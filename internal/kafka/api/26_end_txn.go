@@ -20,9 +20,10 @@ func (s *Server) endTxn(c *call, req *kmsg.EndTxnRequest) {
 	end := transaction.EndRequest{
 		ID: req.TransactionalID, From: transaction.Epoch{ProducerID: req.ProducerID, Number: req.ProducerEpoch},
 		Commit: req.Commit, OwnEpoch: req.Version >= ownEpochVersion,
-		SentOnce: c.request().SentOnce(),
+		SentOnce: c.request().SentOnce(), HidesLosses: c.conn.client.HidesLosses(),
 	}
 	c.showConnection()
+	c.dateByAdd(req.ProducerID)
 	c.RaiseCharge(c.Charged() + footprintOf(req).bytes())
 	ask := func(end transaction.EndRequest) shard.Pending[transaction.Epoch] {
 		if end.NeedsSpare() {

@@ -133,6 +133,32 @@ func TestKafkaJSsCommitOutlivesAMoveWhateverItsClientID(t *testing.T) {
 	})
 }
 
+func TestKafkaJSsCommitOutlivesAMoveThatCameBeforeItsAdd(t *testing.T) {
+	inVirtualTime(t, Config{}, func(t *testing.T, s *testServer) {
+		c := s.dial()
+		p := c.addOffsets()
+		time.Sleep(time.Second)
+		s.groups.closeAll()
+		s.groups.takeOver()
+		time.Sleep(time.Second)
+		add := &kmsg.AddOffsetsToTxnRequest{Version: 1, TransactionalID: p.TransactionalID, ProducerID: p.ID, ProducerEpoch: p.Epoch, Group: "others"}
+		expectCode(t, "the Add", ask[*kmsg.AddOffsetsToTxnResponse](c, add).ErrorCode, nil)
+		expectCode(t, "the commit", c.end(p, 1, true).ErrorCode, nil)
+	})
+}
+
+func TestAnAddDoesNotLetALateEndTxnPassForANewOne(t *testing.T) {
+	inVirtualTime(t, Config{}, func(t *testing.T, s *testServer) {
+		abandoned := s.dial()
+		p := abandoned.addOffsets()
+		time.Sleep(time.Second)
+		expectCode(t, "the retry", s.dial().end(p, 1, true).ErrorCode, nil)
+		time.Sleep(time.Second)
+		abandoned.send(&kmsg.EndTxnRequest{Version: 1, TransactionalID: p.TransactionalID, ProducerID: p.ID, ProducerEpoch: p.Epoch, Commit: true})
+		abandoned.expectClosed()
+	})
+}
+
 func (c *rawClient) end(p part.Producer, version int16, commit bool) *kmsg.EndTxnResponse {
 	return ask[*kmsg.EndTxnResponse](c, &kmsg.EndTxnRequest{Version: version, TransactionalID: p.TransactionalID, ProducerID: p.ID, ProducerEpoch: p.Epoch, Commit: commit})
 }

@@ -57,10 +57,10 @@ func (s *Server) txnOffsetCommit(c *call, req *kmsg.TxnOffsetCommitRequest) {
 		c.showConnection()
 		pending = c.groups().Pend(pend)
 	}
-	staysOpen, isKafkaJS := c.request().NeedsItsConnection(), c.request().SentOnce()
+	renewal, isKafkaJS := c.request().RenewalCode(), c.request().SentOnce()
 	replyWhenStored(s, c, pending, func(errs []error, err error) kmsg.Response {
-		shared := compat.CodeRepeatOffsets
-		if !staysOpen || !c.conn.renew(err) {
+		shared := renewal
+		if renewal == 0 || !c.conn.renew(err) {
 			shared = compat.OffsetsCode(c.conn.transactionCode(err, false), isKafkaJS)
 		}
 		for i, code := range codes {

@@ -41,6 +41,21 @@ func (c *call) showConnection() {
 	c.shardOrigin().Connection = shown
 }
 
+// dateByAdd is for an EndTxn that has shown its connection, if the client needs that kept open. Such a client sends none behind
+// an Add that is unanswered, so this one was sent after the last such answer, however old its connection is.
+func (c *call) dateByAdd(producerID int64) {
+	shown := &c.shardOrigin().Connection
+	if add := c.conn.lastAdd.Load(); add != nil && add.producerID == producerID && add.at.After(shown.Since) && c.request().NeedsItsConnection() {
+		shown.Since = add.at
+	}
+}
+
+// An answeredAdd is an AddPartitionsToTxn or AddOffsetsToTxn that has succeeded.
+type answeredAdd struct {
+	producerID int64
+	at         time.Time
+}
+
 // dateByGreeting is for ApiVersions. If nothing has come behind it, no later request has waited in the listen backlog. It makes the
 // connection no newer than its opening: franz-go 1.18 pings with one at any time, and sends EndTxn behind it without waiting.
 func (c *conn) dateByGreeting() {
@@ -116,6 +131,8 @@ type transactionState struct {
 	transactingSince time.Time
 	// added is for [conn.sentSince].
 	added addedPartitions
+	// lastAdd is for [call.dateByAdd].
+	lastAdd atomic.Pointer[answeredAdd]
 	// renewed is for [conn.renew].
 	renewed atomic.Pointer[part.Connection]
 	// transactor is its place among the server's [transactors].

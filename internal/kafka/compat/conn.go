@@ -108,7 +108,9 @@ func (c *Conn) Discovered() bool { return c.discovered.Load() }
 func (c *Conn) Gets(w Set) bool { return Set(c.workarounds.Load()).Has(w) }
 
 // InNoRow is true of a client that is not known, or only for how its batches are kept in order or refused, and how it finds new nodes.
-func (c *Conn) InNoRow() bool { return !c.Gets(^(ForOrder | ListBootstrap | AbortsByItself)) }
+func (c *Conn) InNoRow() bool {
+	return !c.Gets(^(ForOrder | ListBootstrap | AbortsByItself | WholeTopics))
+}
 
 // greetingVersion is that of its ApiVersions, or -1.
 func (c *Conn) greetingVersion() int16 { return int16(c.greeting.Load()) - 1 }

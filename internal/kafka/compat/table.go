@@ -49,6 +49,8 @@ const (
 	RepeatDescribe
 	DeletedTopicCommits
 	ListedOnce
+	WholeTopics
+	OffsetsInPlace
 
 	// unknownFranzGo has no row. It marks a franz-go that gives no version, for [Traits.ForOldFranzGo].
 	unknownFranzGo
@@ -228,6 +230,18 @@ var table = []workaround{
 		problem: "A producer refuses to commit a transaction that has lost a batch, which aiokafka and others do not, nor kafka-python if the batch has expired. Java and kafka-python may split a batch that is too large, and then lose nothing.",
 		remedy:  "A final refusal of its batch leaves the transaction to the client. Any other client's transaction can then only abort.",
 		code:    "kafka/compat/produce_doom.go", journal: "bugs/aiokafka-commits-the-rest.md",
+	},
+	{
+		name: "whole-topics", member: WholeTopics, affects: []releases{kafkaPython.all()},
+		problem: "A producer commits a transaction though one of its batches has expired undelivered.",
+		remedy:  "If the transaction has added a topic and stored nothing there, it is aborted, and the commit gets INVALID_TXN_STATE.",
+		code:    "coordinator/transaction/doom.go", journal: "bugs/kafka-python-commits-without.md",
+	},
+	{
+		name: "offsets-in-place", member: OffsetsInPlace, affects: []releases{franzGo.all()},
+		problem: "`GroupTransactSession.End` returns an error if its last try to commit offsets ends with a closed connection.",
+		remedy:  "After a change of coordinator or an abort, its TxnOffsetCommit gets NOT_COORDINATOR once, and its connection stays open.",
+		code:    "kafka/compat/transactions.go", journal: "bugs/offsets-out-of-retries.md",
 	},
 	{
 		// Older releases have no leader epochs, by which to ignore a stand-in that is out of date.

@@ -22,6 +22,21 @@ func (c *Conn) AbortedCode() int16 {
 	return 0
 }
 
+// HidesLosses is true of a client whose commit goes ahead once a batch has expired.
+func (c *Conn) HidesLosses() bool { return c.Gets(WholeTopics) }
+
+// RenewalCode refuses a TxnOffsetCommit whose connection may be one that the client has left. It is 0 if that connection has to be closed,
+// as it does unless the client is known to close one on which it has given a request up. Only a handler that runs in order may call it.
+func (r Request) RenewalCode() int16 {
+	switch {
+	case r.NeedsItsConnection():
+		return CodeRepeatOffsets
+	case r.Gets(OffsetsInPlace):
+		return kerr.NotCoordinator.Code
+	}
+	return 0
+}
+
 // NeedsItsConnection is for EndTxn and TxnOffsetCommit, neither of which KafkaJS repeats if its connection closes. Only a handler that runs in order may call it.
 func (r Request) NeedsItsConnection() bool { return r.Version == 1 && !r.origin.traits.Named }
 
