@@ -12,7 +12,6 @@ import (
 	"driftlog/internal/format"
 	"driftlog/internal/log/lane"
 	"driftlog/internal/serve/forward"
-	"driftlog/test/known"
 )
 
 const (
@@ -390,7 +389,7 @@ func (r *request) Done() {
 	switch {
 	case b.stored() && b.denials == b.tries:
 		n.failf("false denial: %v says that %v is not stored, but it is at offset %d", n, b, b.offset)
-	case (r.Err == lane.ErrNotOwner || r.Err == lane.ErrExpired) && spared && !r.outlived() && !r.heldFromArrival():
+	case (r.Err == lane.ErrNotOwner || r.Err == lane.ErrExpired) && spared && !r.outlived():
 		n.failf("needless error: %v refuses %v, although only another node has failed", n, b)
 	case r.InDoubt && b.producer.plain && n.scenario.planned:
 		n.failf("needless doubt: %v does not say whether %v is stored, although nothing has failed", n, b)
@@ -412,18 +411,6 @@ func (r *request) Done() {
 }
 
 const heldFor = 3 * time.Second
-
-// heldFromArrival holds for that known bug: the batch had waited for a second when the other node failed, and has been held for its whole time.
-func (r *request) heldFromArrival() bool {
-	bug, open := known.Find("held-from-arrival")
-	n := r.connection.node
-	failedAt := n.sparedUntil - readableBound
-	shows := open && r.Err == lane.ErrNotOwner && failedAt-r.arrivedAt >= time.Second && n.now-r.arrivedAt >= heldFor
-	if shows {
-		fmt.Println(bug.Shown(fmt.Sprintf("%v refuses %v", n, r.batch)))
-	}
-	return shows
-}
 
 // outlived holds for a late copy of a batch that is acknowledged, which nobody waits for and the node has held for as long as it promises.
 func (r *request) outlived() bool {

@@ -27,6 +27,7 @@ import (
 	"driftlog/internal/kafka/wire"
 	"driftlog/internal/log/lane"
 	"driftlog/internal/log/part"
+	"driftlog/internal/timing"
 )
 
 // An Appender takes batches to the owners of their partitions.
@@ -337,6 +338,12 @@ func (partition *producePartition) Done() {
 	partition.produce.countDown()
 }
 
+// Extend is how forwarding says that the append waits for a new owner. The client still gets an answer within its own timeout.
+func (partition *producePartition) Extend(by time.Duration) {
+	p := partition.produce
+	p.promise.Extend(min(by, patienceOf(p.Acks, p.TimeoutMillis)-timing.Request-transport.CheckInterval-leastPatience))
+}
+
 func (p *produce) countDown() {
 	if p.undecided.Add(-1) == 0 {
 		p.conclude()
@@ -347,6 +354,7 @@ func (p *produce) conclude() {
 	p.conn.server.endAppend(p.began, p.appends)
 	for i := range p.appends {
 		if errors.Is(p.appends[i].Err, lane.ErrNotOwner) {
+			p.promise.Curtail()
 			go p.redirect()
 			return
 		}

@@ -51,7 +51,7 @@ func (c *Conn) check(now Instant, shortOfMemory bool, logjams map[*admission.All
 	piled := c.first != nil && now-c.first.arrived > pressedPileTimeout && c.places > pilePlaces
 	hogsRoom := c.hogsRoomLocked(now, notTaking, logjams)
 	for next := c.first; next != nil && now-next.arrived > c.server.config.PromiseTimeout; next = next.next {
-		if next.promise != nil {
+		if next.promise != nil && now-next.arrived-time.Duration(next.promise.extra.Load()) > c.server.config.PromiseTimeout {
 			next.promise.answerLocked(true)
 		}
 	}

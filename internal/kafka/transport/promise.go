@@ -1,6 +1,11 @@
 package transport
 
-import "driftlog/internal/admission"
+import (
+	"sync/atomic"
+	"time"
+
+	"driftlog/internal/admission"
+)
 
 // A Promise is a reply that waits for work which reads the request's frame, and which cannot be
 // called off. If that takes too long, the check answers the call, and the frame stays until the
@@ -12,7 +17,18 @@ type Promise struct {
 	frame   *buffer
 	charged int
 	pass    admission.Pass // guarded by conn.mu
+	extra   atomic.Int64   // a duration
 }
+
+// Extend gives the work at least so much longer than the server's PromiseTimeout. It takes no lock.
+func (p *Promise) Extend(by time.Duration) {
+	for extra := p.extra.Load(); extra < int64(by) && !p.extra.CompareAndSwap(extra, int64(by)); {
+		extra = p.extra.Load()
+	}
+}
+
+// Curtail undoes Extend.
+func (p *Promise) Curtail() { p.extra.Store(0) }
 
 // Work is what a Promise waits for.
 type Work interface {

@@ -76,7 +76,8 @@ type Entry struct {
 
 	queue      *queue
 	prev, next *Entry
-	arrivedAt  time.Duration
+	// Its hold counts from heldFrom: see [Core.holdAnew].
+	arrivedAt, heldFrom time.Duration
 	// out says that it is with a local lane, or on the queue's link under this ticket.
 	out    bool
 	ticket ticket
@@ -151,7 +152,7 @@ func (c *Core) Append(a *lane.Append) {
 		c.queues, c.byPartition[a.Partition] = append(c.queues, q), q
 	}
 	e := entryPool.Get().(*Entry)
-	e.client, e.core, e.arrivedAt = a, c, c.now
+	e.client, e.core, e.arrivedAt, e.heldFrom = a, c, c.now, c.now
 	q.push(e)
 	if e.barred() {
 		c.refuse(e)
@@ -180,7 +181,7 @@ func (c *Core) Observe(routes Routes, now time.Duration) {
 // Tick does what has come due.
 func (c *Core) Tick() {
 	c.tickPeers()
-	c.eachQueue(func(q *queue) { c.refuseWaiting(q, c.now-holdFor) })
+	c.eachQueue(c.refuseOverdue)
 }
 
 // Returned takes an entry that a local lane has answered.
@@ -293,7 +294,7 @@ func (c *Core) withdraw(q *queue) {
 			e.inDoubt = e.inDoubt || e.ticket < q.link.gathered
 			q.link.take(e.ticket)
 			if q.recall(e); e.mayBeSent() {
-				c.countHeld(e)
+				c.holdAnew(e)
 			} else {
 				c.refuse(e)
 			}
@@ -317,12 +318,42 @@ func (c *Core) decided(e *Entry, o outcome) {
 	q.probing = false
 	if (o.err == lane.ErrNotOwner || behindRefusal) && c.passes(e) && e.mayBeSent() {
 		q.recall(e)
-		c.countHeld(e)
+		c.holdAnew(e)
 	} else {
 		c.answer(e, o)
 	}
 	c.advance(q)
 	c.dropIfEmpty(q)
+}
+
+// A PatientWaiter can put off the time at which its client is told of a timeout. Extend must not wait.
+type PatientWaiter interface{ Extend(by time.Duration) }
+
+// holdAnew is for an entry that has come back unstored. An idempotent producer is promised a whole hold from when another node
+// fails, however late that node's acks were. It gets that once, so that owners which keep failing cannot hold it for ever.
+func (c *Core) holdAnew(e *Entry) {
+	c.countHeld(e)
+	link := e.queue.link
+	if link == nil || link.heardAt <= e.arrivedAt || e.heldFrom != e.arrivedAt || !e.client.Batch.Idempotent() {
+		return
+	}
+	e.heldFrom = link.heardAt
+	if waiter, is := e.client.Waiter.(PatientWaiter); is {
+		waiter.Extend(e.heldFrom - e.arrivedAt)
+	}
+}
+
+func (c *Core) overdue(e *Entry) bool { return c.now-e.heldFrom >= holdFor }
+
+// refuseOverdue refuses the entries that wait, and have had their hold.
+func (c *Core) refuseOverdue(q *queue) {
+	for e := q.first; q.waiting > 0 && e != nil && c.now-e.arrivedAt >= holdFor; {
+		next := e.next // a refusal takes only older ones with it
+		if !e.out && c.overdue(e) {
+			c.refuse(e)
+		}
+		e = next
+	}
 }
 
 // refuseWaiting refuses the entries that wait, and arrived by some time.

@@ -224,7 +224,7 @@ func (c *Core) tickLink(l *Link) {
 	for t, refused := l.gathered, false; t < l.end(); t = max(t+1, l.base) {
 		if e := l.entries[t-l.base]; e == nil {
 			continue
-		} else if c.now-e.arrivedAt >= holdFor || e.barred() {
+		} else if c.overdue(e) || e.barred() {
 			c.refuse(l.take(t)) // which may leave its queue empty, until the tick gets to that
 			refused = true
 		} else if !refused {
