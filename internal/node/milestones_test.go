@@ -78,3 +78,30 @@ func TestALaneDropsItsNeedsOnlyIfAnOperatorHasWaivedThem(t *testing.T) {
 		})
 	}
 }
+
+// A milestoned bucket has a milestone of the first owner's beside its segment.
+type milestoned struct{ store.Bucket }
+
+func (b milestoned) Put(ctx context.Context, key string, body [][]byte) error {
+	if key == format.SlotKey(0, format.Position{}) {
+		milestone := new(chain.Tip).Milestone(store.Live)
+		if err := b.Bucket.Put(ctx, milestone.Key, milestone.Body); err != nil {
+			return err
+		}
+	}
+	return b.Bucket.Put(ctx, key, body)
+}
+
+func TestNeedsAreKeptAndListedThoughTheirOwnerCrashedBeforeItListedThem(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		bucket := driver.NewMemory()
+		whileOwning(t, milestoned{bucket}, format.Needs{{Lane: 1, At: format.Position{Epoch: 5}}}, func(n *Node) {
+			if state, err := fold.ReadBare(t.Context(), n.store, 0); err != nil || len(state.Needs) == 0 {
+				t.Errorf("the lane needs nothing: %v", err)
+			}
+			if store.Do(t.Context(), n.store, store.Request{Op: store.Get, Class: store.Live, Key: format.DependentKey(0)}).Absent() {
+				t.Error("the lane is not listed")
+			}
+		})
+	})
+}

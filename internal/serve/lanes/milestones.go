@@ -52,15 +52,24 @@ func (t *ownership) leaveMilestones(ctx context.Context, l *laneio.Lane) {
 	})
 }
 
-// declareNeeds lists the lane among the [Dependents], once a segment has needs.
-// If it has inherited needs and is not listed, an operator has waived them. They are dropped, or a lane that was taken short would be refused again.
-func (t *ownership) declareNeeds(ctx context.Context, l *laneio.Lane, inherited bool) {
-	if inherited {
-		listed := store.Do(ctx, t.owner.Store, store.Request{Op: store.Get, Class: store.Live, Key: format.DependentKey(l.ID), Impatient: true})
-		if listed.Err == nil && (!listed.Absent() || l.DropNeeds(ctx) != nil) {
-			return
-		}
+// inheritNeeds is for a lane that has needs already, and may not be listed among the [Dependents]. Either its last owner ended
+// too soon for that, or an operator has waived them, and then its milestones are gone too. So this comes before the epoch's first milestone.
+// Needs that are waived are dropped, or a lane that was taken short would be refused again.
+func (t *ownership) inheritNeeds(ctx context.Context, l *laneio.Lane) {
+	client := store.Impatient(t.owner.Store)
+	listed := store.Do(ctx, client, store.Request{Op: store.Get, Class: store.Live, Key: format.DependentKey(l.ID)})
+	if listed.Err == nil && !listed.Absent() {
+		return
 	}
+	if newest, err := chain.FindMilestone(ctx, client, l.ID)(); listed.Err == nil && err == nil && newest == chain.Nowhere {
+		_ = l.DropNeeds(ctx) // which fails only as the epoch ends
+	} else {
+		t.needs.Ring()
+	}
+}
+
+// declareNeeds lists the lane among the [Dependents], once it has needs.
+func (t *ownership) declareNeeds(ctx context.Context, l *laneio.Lane) {
 	if !t.needs.Await(ctx) {
 		return
 	}

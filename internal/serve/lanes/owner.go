@@ -79,8 +79,13 @@ func (o *Owner) Own(ctx context.Context, state *fold.State) {
 	ctx, cancel := context.WithCancel(ctx)
 	var tasks sync.WaitGroup
 	tasks.Go(func() { o.Cluster.Watch(ctx, t.decisions.Obey) })
-	tasks.Go(func() { t.leaveMilestones(ctx, l) })
-	tasks.Go(func() { t.declareNeeds(ctx, l, hasNeeds) })
+	tasks.Go(func() {
+		if hasNeeds {
+			t.inheritNeeds(ctx, l)
+		}
+		t.leaveMilestones(ctx, l)
+	})
+	tasks.Go(func() { t.declareNeeds(ctx, l) })
 	tasks.Go(func() { o.move(ctx, l, "release", t.send) })
 	tasks.Go(func() { o.move(ctx, l, "adopt", t.decisions.Receive) })
 	tasks.Go(func() {
