@@ -32,10 +32,7 @@ func (t *ownership) startChores() {
 	t.repeatChore("expire", packsFreed, t.chores.Expire)
 	t.repeatChore("bury", packsExpired, t.chores.Bury, &t.packsFreed)
 	t.repeatChore("let go of", packsLetGo, t.chores.LetGo)
-	t.repeatChore("sweep", garbageSwept, t.halfAsOften(func(ctx context.Context) (int, error) {
-		deleted, _, err := t.chores.Sweep(ctx)
-		return deleted, err
-	}))
+	t.repeatChore("sweep", garbageSwept, t.halfAsOften(t.sweep))
 	t.repeatChore("sweep the chain of", garbageSwept, t.halfAsOften(t.chores.SweepChain))
 	t.repeatChore("rewrite", packsRewritten, func(ctx context.Context) (int, error) {
 		deleted, _, err := t.chores.Rewrite(ctx, t.inTurnToPack)
@@ -44,6 +41,16 @@ func (t *ownership) startChores() {
 	t.repeatChore("spill", spillsSwept, t.spill)
 	t.repeatChores(t.throttle)
 	t.startCleaning()
+}
+
+// sweep goes on at once after a step that has deleted something, as a real lane does.
+func (t *ownership) sweep(ctx context.Context) (deleted int, err error) {
+	for {
+		more, done, err := t.chores.Sweep(ctx)
+		if deleted += more; done || more == 0 || err != nil {
+			return deleted, err
+		}
+	}
 }
 
 func (t *ownership) spill(ctx context.Context) (deleted int, err error) {

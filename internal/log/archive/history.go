@@ -65,6 +65,9 @@ func (h *History) Snapshot() *History {
 	return &snapshot
 }
 
+// NextPack is after every pack that has been announced.
+func (h *History) NextPack() format.PackID { return h.next }
+
 // AddPack folds a notice. Entries are skipped unless held says that their partition still exists.
 func (h *History) AddPack(notice format.PackNotice, held func(format.Partition) bool) {
 	h.next = notice.Pack

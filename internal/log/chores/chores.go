@@ -91,6 +91,8 @@ type Chores struct {
 	soundTo map[format.Partition]int64
 	// sweepStep is how many packs the next Sweep looks at.
 	sweepStep int
+	// unannounced is the first pack that earlier owners may have left without a notice, until Sweep has looked for those.
+	unannounced *format.PackID
 	// hintsFrom is the key after which Reclaim goes on, and noHints says that it last found none.
 	hintsFrom string
 	noHints   bool
@@ -116,7 +118,7 @@ type Chores struct {
 
 func New(host Host) *Chores {
 	host.Lock.Lock()
-	lane, epoch := host.State.Lane, host.State.Next.Epoch
+	lane, epoch, nextPack := host.State.Lane, host.State.Next.Epoch, host.State.History().NextPack()
 	host.Lock.Unlock()
 	host.Index.Client = store.Impatient(host.Index.Client)
 	stamping := host.Index
@@ -128,7 +130,7 @@ func New(host Host) *Chores {
 		client = store.Dated(client, host.Earliest)
 	}
 	c := &Chores{
-		host: host, client: client, stamp: stamping.Client.Time, lane: lane, epoch: epoch, sweepStep: firstSweepPacks,
+		host: host, client: client, stamp: stamping.Client.Time, lane: lane, epoch: epoch, sweepStep: firstSweepPacks, unannounced: &nextPack,
 		packer:   archive.NewPacker(stamping, lane, epoch),
 		readBack: readBack{limit: firstReadBack}, attempted: chain.Nowhere, collected: format.Position{Epoch: epoch},
 		resting: map[format.Partition]time.Time{}, soundTo: map[format.Partition]int64{},

@@ -105,6 +105,14 @@ func (c *Chores) Sweep(ctx context.Context) (deleted int, done bool, err error) 
 	err = c.afresh(ctx, func(s snapshot) (err error) {
 		swept, err = c.keeper(s).Sweep(ctx, s.history, from, c.sweepStep)
 		deleted += swept.Buried
+		// A sweep of many steps would be long in coming to what the change of owner has left.
+		if err == nil && swept.To != "" && c.sweepStep == sweepPacks && c.unannounced != nil {
+			var buried int
+			if buried, err = c.keeper(s).BuryUnannounced(ctx, s.history, *c.unannounced, sweepPacks); err == nil {
+				c.unannounced = nil
+			}
+			deleted += buried
+		}
 		return err
 	})
 	c.sweepStep = sweepPacks
