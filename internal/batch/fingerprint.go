@@ -11,8 +11,8 @@ type Fingerprint struct {
 
 // FirstEvent returns the fingerprint of the batch's first event. It may wait for its turn to decompress.
 func (b Batch) FirstEvent() (first Fingerprint, err error) {
-	err = b.Each(b.BaseOffset(), func(r *Record) bool {
-		first = Fingerprint{r.created, xxhash.Sum64(r.content)}
+	err = b.Fingerprints(func(event Fingerprint) bool {
+		first = event
 		return false
 	})
 	return first, err
@@ -25,4 +25,9 @@ func (b Batch) Has(event Fingerprint) (has bool, err error) {
 		return !has
 	})
 	return has, err
+}
+
+// Fingerprints shows each event's, until that returns false. It may wait for its turn to decompress.
+func (b Batch) Fingerprints(show func(Fingerprint) bool) error {
+	return b.Each(b.BaseOffset(), func(r *Record) bool { return show(Fingerprint{r.created, xxhash.Sum64(r.content)}) })
 }

@@ -70,8 +70,8 @@ No producer ended, before or after, and no patient one had an error.
   A client that hears its refusals is rid of its copies long before. `TestAProducerThatRepeatsOneEventWithOneTimestampGetsPastItsRefusals` has that.
   That did not end it on many partitions, as a second independent test showed: with four "+1" in five events on 24 partitions, 65% were refused, with no decline. Each refusal raises the epoch in all partitions, and each stored batch began the count again.
   So an owner also remembers the last 32 events that matched. If one matches again after the producer has stored a batch in that epoch or a later one, the producer has made it twice, and is let in. One whose events all differ never shows that.
-  `TestAProducerThatRepeatsARefusedEventAfterStoringOthersIsLetIn` has it. One whose repeated events keep changing may not show it either, and is let in only after 1,024 runs of refusals in a partition with no pause of 15 minutes, which can take hours (`TestCopiesAreRefusedInOneOutageAfterAnotherButNotForEver`).
-  We did not take a low bound, or one count for all partitions, since true copies would reach those. The counts are in the owner's memory, so a new owner begins them again.
+  `TestAProducerThatRepeatsARefusedEventAfterStoringOthersIsLetIn` has it.
+  One whose repeated events kept changing did not show it either, and [could be refused for hours](refusals-that-feed-each-other.md).
 - If its last batches have left the log, new events that are dated in the 5 s before the last of those was stored are refused too.
 - A new epoch waits for its predecessor's batches to be committed, and for up to five gets. It gets a timeout while those cannot be read.
 
@@ -85,5 +85,5 @@ No producer ended, before or after, and no patient one had an error.
 - Five later batches have been stored, and timestamps do not rise, so that the search ends too soon.
 
 To refuse every epoch that cannot be compared would close both. It would also stop, for good, any producer that has once given up, in each partition where its events have expired. A range of timestamps in each entry would narrow the first, for 16 more bytes in 80, and is left to try.
-Copies also pass if their producer has been let in for repeating itself, has begun 32 epochs without hearing a refusal, or has had those 1,024 runs.
+Copies also pass if their producer has been let in for repeating itself, has begun 32 epochs without hearing a refusal, or has [used up its rounds](refusals-that-feed-each-other.md).
 A client that has used up its 32,767 epochs takes a new id, and its copies are not recognised then.

@@ -150,7 +150,7 @@ func (w *world) play() {
 	w.tracef("the clients stop")
 	w.loaded = false
 	w.awaitRecovery()
-	w.awaitCollection()
+	w.runUntil(garbageBound, 4*lookInterval, w.garbage)
 	w.awaitOneLane()
 	if w.count(lanesStale, !w.scenario.has(badClocks) && w.chance(0.1)) {
 		w.awaitCalm()

@@ -61,6 +61,6 @@ func (w *world) slowOnce() {
 		}
 		return ""
 	})
-	w.awaitRecoveryFromSlowness(d)
+	w.awaitRecovery()
 	w.awaitCalm()
 }

@@ -277,6 +277,7 @@ func (o *Owner) carry(a *Append, entry format.Producer) {
 }
 
 func (o *Owner) answerRetry(c *cursor, a *Append, original int64) {
+	o.missedAnAck(a)
 	if a.Offset = original; a.TransactionalID != "" {
 		o.retryInPart(a)
 	} else if original < c.committed.End {

@@ -82,7 +82,7 @@ type Owner struct {
 	broken      broken
 	reuses      reuses
 	// resenders are for [Owner.repeatsItself].
-	resenders map[producerOf]resender
+	resenders resenders
 	parts     parts
 	// now is the time of the present step, and arrivedAt when a partition last came to this owner.
 	now, arrivedAt time.Duration

@@ -201,6 +201,7 @@ func TestCopiesAreRefusedInOneOutageAfterAnotherButNotForEver(t *testing.T) {
 	for round := range int16(mostRounds + 1) {
 		h.start++
 		s.wantOffset(h.send(owner, 2*round, 0, "A"), int64(round))
+		owner.noteWait(troubledPut)
 		if again := h.send(owner, 2*round+1, 0, "A"); round < mostRounds {
 			s.wantError(again, ErrResent)
 		} else {

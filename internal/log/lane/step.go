@@ -139,6 +139,7 @@ func (s *Stepper) admit(o *Owner, appends []*Append) (rest []*Append) {
 		if o.throttled && !o.Ended() {
 			return appends[i:]
 		}
+		o.noteWait(o.now - a.cameAt)
 		o.Append(a)
 	}
 	return nil
@@ -154,7 +155,8 @@ func (s *Stepper) windowFull() bool {
 func (s *Stepper) decided(o *Owner, r chain.Request, sentAt time.Duration, result store.Result) {
 	if r.Segment != nil && result.Won {
 		s.window.Done(o.now, o.now-sentAt, int64(len(r.Body[1])), o.UncommittedBytes())
-		s.resize(o, int64(len(r.Body[1])))
+		s.resize(o, int64(len(r.Body[1])), o.now-sentAt)
+		o.noteWait(o.now - sentAt)
 	}
 	if o.Decided(r, result); s.held && !s.windowFull() {
 		s.resume(o)
@@ -163,9 +165,13 @@ func (s *Stepper) decided(o *Owner, r chain.Request, sentAt time.Duration, resul
 
 // resize follows a segment that has landed. A store gives each connection only so much, and so does a link that others share.
 // So a backlog leaves side by side, in segments not much larger than have landed, and a window that has shrunk is spread over all its slots.
-func (s *Stepper) resize(o *Owner, landed int64) {
+// A put that took half of its time shows that one of twice the size would be timely, so a cut that has shrunk is soon back at firstCut.
+func (s *Stepper) resize(o *Owner, landed int64, took time.Duration) {
 	if landed >= o.cutAt/inUseDivisor {
 		o.cutAt += (landed + growthDivisor - 1) / growthDivisor
+	}
+	if took <= s.window.Target()/2 {
+		o.cutAt = max(o.cutAt, min(2*landed, firstCut))
 	}
 	o.cutAt = max(min(o.cutAt, s.window.Bytes()/int64(o.limits.Window)), o.limits.leastCut())
 }

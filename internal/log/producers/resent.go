@@ -26,6 +26,8 @@ const (
 	resentWithin, clockSlack = 15 * time.Minute, time.Second
 	// storedWithin is how soon after it was made an event is taken to have been stored. It also bounds the new events that can be refused for their time alone.
 	storedWithin = 5 * time.Second
+	// maxSampled bounds the search for identical events.
+	maxSampled = 1 << 10
 )
 
 // A Comparison asks whether the first batch of an epoch begins with an event that an earlier epoch has stored.
@@ -34,6 +36,8 @@ type Comparison struct {
 	Idle time.Duration
 	// Made says that [Recall.Entry]'s batches have been compared, and Resent that the event is or may be among them.
 	Made, Resent bool
+	// Repeats says that the producer has made two identical events, timestamps and all: in this batch, or in its last epoch.
+	Repeats bool
 
 	unopened batch.Batch
 	first    batch.Fingerprint
@@ -52,7 +56,20 @@ func (c *Comparison) Open() {
 			first.Created = b.FirstTimestamp()
 		}
 		c.unopened, c.first, c.opaque = nil, first, err != nil
+		c.Repeats = sample{}.repeatedIn(b)
 	}
+}
+
+// A sample is some events of one epoch. No event is sent twice in one, so two that are alike were both made by the application.
+type sample map[batch.Fingerprint]bool
+
+// repeatedIn adds a batch's events, and reports whether one was there already.
+func (s sample) repeatedIn(b batch.Batch) (repeated bool) {
+	_ = b.Fingerprints(func(event batch.Fingerprint) bool { // one that cannot be read shows nothing
+		repeated, s[event] = s[event], true
+		return !repeated && len(s) < maxSampled
+	})
+	return repeated
 }
 
 // First returns the event that was compared, and whether more than its time is known.
@@ -66,7 +83,7 @@ func (r *Recall) Compares() bool {
 func (r *Recall) compare(ctx context.Context, current func() (Log, error)) {
 	r.Comparison.Open()
 	for range maxSearchAttempts {
-		c := comparing{Recall: r, since: r.Comparison.first.Created}
+		c := comparing{Recall: r, since: r.Comparison.first.Created, sample: sample{}, sampled: map[int64]bool{}}
 		if r.Batch.maxTimestamp == anyTime {
 			c.since = anyTime
 		}
@@ -91,6 +108,9 @@ type comparing struct {
 	earlier, later bool
 	// read has, for each of the entry's batches, whether that is known not to hold the event.
 	read [format.RetryWindow]bool
+	// sampled has the offsets of the batches in the sample, since one may be read twice.
+	sample  sample
+	sampled map[int64]bool
 }
 
 func (c *comparing) run(ctx context.Context) error {
@@ -145,6 +165,9 @@ func (c *comparing) look(data []byte) {
 		c.earlier = c.earlier || b.FirstTimestamp() < event.Created || b.BaseSequence() == 0
 		c.later = c.later || b.FirstTimestamp() > event.Created
 		if b.MaxTimestamp() >= c.since {
+			if !c.Comparison.Repeats && !c.sampled[b.BaseOffset()] && len(c.sample) < maxSampled {
+				c.sampled[b.BaseOffset()], c.Comparison.Repeats = true, c.sample.repeatedIn(b)
+			}
 			var err error
 			if c.found, err = b.Has(event); err != nil || c.Comparison.opaque {
 				// A node with more memory has taken one of the two. That leaves only the time to go by.
