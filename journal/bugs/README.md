@@ -240,8 +240,10 @@ T transactions, H a hang, S security, M memory, P a promise of time, and C a tes
 | [ended-ca](ended-ca.md) | An open connection outlived its CA |
 | [names-not-text](names-not-text.md) | A name that was not UTF-8 crashed other clients' listings |
 | [marooned-coordinator](marooned-coordinator.md) | A node without the store and its peers kept Java's transactional producers |
-| [held-from-arrival](held-from-arrival.md) | An append that is already late is refused before the new owner comes (open) |
-| [simulated-backlogs](simulated-backlogs.md) | Two backlogs outlast the simulator's bounds (open) |
+| [held-from-arrival](held-from-arrival.md) | An append that was already late was refused before the new owner came |
+| [simulated-backlogs](simulated-backlogs.md) | Two backlogs outlasted the simulator's bounds |
+| [needs-taken-for-waived](needs-taken-for-waived.md) | A crash looked like an operator's waiver |
+| [refusals-that-feed-each-other](refusals-that-feed-each-other.md) | Refusals of resent events fed each other for hours |
 | [decoy-salts](decoy-salts.md) | A stranger could tell which users exist |
 | [late-commit-at-deputy](late-commit-at-deputy.md) | A commit that a deputy had held replaced a later one |
 | [kafka-python-stops](kafka-python-stops.md) | kafka-python sends nothing after a delivery timeout |
