@@ -3,7 +3,7 @@ package archive
 import (
 	"cmp"
 	"context"
-	"path"
+	"strings"
 
 	"driftlog/internal/format"
 	"driftlog/internal/store"
@@ -15,7 +15,7 @@ func (k Keeper) BuryUnannounced(ctx context.Context, committed *History, from fo
 	from.Lane = k.Lane
 	for _, first := range from.Spread() {
 		key := first.Key()
-		listings = append(listings, k.Client.Start(ctx, store.Request{Op: store.List, Class: store.Collect, Key: path.Dir(key) + "/", After: key[:len(key)-1], Limit: limit}))
+		listings = append(listings, k.Client.Start(ctx, store.Request{Op: store.List, Class: store.Collect, Key: key[:strings.LastIndex(key, "/")+1], After: key[:len(key)-1], Limit: limit}))
 	}
 	var packs []format.PackID
 	for _, listing := range listings {
