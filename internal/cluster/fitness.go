@@ -18,6 +18,9 @@ func (c *Core) judge(awake time.Duration) {
 		Clients: c.local.Clients, Ready: c.self.Condition == format.Ready, Named: c.isNamed(), Owns: len(c.claims) > 0,
 		Pressed: c.local.Pressed, Reading: max(c.local.Reading, c.coldFor()), Refused: c.local.Refused,
 	}
+	if work.Clients.Requested {
+		work.Clients.Named |= 1 << (c.self.Broker % 64)
+	}
 	for _, claim := range c.claims {
 		work.Coordinates = work.Coordinates || claim.Holdings.Shards != 0
 	}

@@ -31,6 +31,8 @@ type ailments struct {
 	reached, left bool
 	// told is what it tells a client in the next tick.
 	told fitness.Referrals
+	// roll is what its kernel says of clients' machines.
+	roll fitness.RollCall
 }
 
 // work stands in for the node's clients, its lanes' puts and its probes.
@@ -55,6 +57,7 @@ func (n *network) work(node *testNode) {
 		node.local.Owned, node.local.Clients.Served = append(node.local.Owned, signs), node.local.Clients.Served || n.busy[id] && !node.cut
 	}
 	node.stuckSince, node.left, node.local.Clients.Connected = since, false, node.local.Clients.Served
+	node.local.Clients.Requested, node.local.Clients.RollCall = node.local.Clients.Served, node.roll
 	node.probe()
 	if n.now%time.Second == 0 && node.View().Fitness.CallSelf {
 		node.fitness.CalledSelf(!node.shut)

@@ -18,7 +18,8 @@ import (
 //
 // If they do not come, it leaves the maps. That is a guess, and costs a hop if it is wrong: the node keeps its
 // lanes and its seat, and serves whoever comes. It stays among the brokers too, unless its own calls fail.
-// Silence alone takes seconds to mean anything. With a call that fails it takes under one, so readers keep their 2 s.
+// Silence alone takes seconds to mean anything. With a call that fails, or with machines that
+// have stopped answering (unheard.go), it takes about one, so readers keep their 2 s.
 
 const (
 	// lately is how long a request shows that clients reach a node.
@@ -47,6 +48,8 @@ type Clients struct {
 	// Served says that one has appended, read or kept its place in a group, or waits in a fetch.
 	// Asked says that one has asked where a topic or a group is. A health check does neither.
 	Served, Asked bool
+	// Requested is Served without the fetches that were waiting already.
+	Requested bool
 	// Reached says that one has asked anything else of a partition, a group or a transaction. It shows that
 	// they can come, and is no reason to expect them again.
 	Reached bool
@@ -57,6 +60,7 @@ type Clients struct {
 	// Grouped says that one has kept its place in a group, here or by a commit through a deputy, and Quit that one has left its group.
 	Grouped, Quit bool
 	Referrals
+	RollCall
 	// A few appends are timed. Appending says that one of them is waiting, and AppendTook is how
 	// long the last took to be decided, or zero.
 	Appending  bool
@@ -66,6 +70,7 @@ type Clients struct {
 // Referrals have a bit for each broker id, modulo 64, to which a node has told clients to go.
 type Referrals struct {
 	// Named were given as leaders. Sent were given to clients that have been served here, which a monitor has not. Sought were given as coordinators.
+	// A node that has had a request names itself too, so any bit at all shows that clients still reach the node which sent it.
 	Named, Sent, Sought uint64
 }
 
@@ -115,6 +120,8 @@ type visits struct {
 	// finished says that the clients have all hung up, just as some did at a neighbour. A job's end does that, and a cut does not.
 	finished                            bool
 	outdone, outasked, insisting, quiet moment
+
+	unheard unheard
 
 	// absent says that it has been out of the maps since leftAt. Some never stopped asking here if askedAnyway, so that proves nothing.
 	absent, askedAnyway, wasShut bool
@@ -192,6 +199,9 @@ func (j *Judge) justDeserted() bool {
 // Referred takes a neighbour's ping, for the node with a broker id. Its client may have got here before the ping.
 func (j *Judge) Referred(r Referrals, broker int32) {
 	v, bit := &j.visits, uint64(1)<<(broker%64)
+	if r != (Referrals{}) {
+		v.unheard.elsewhere.mark(j.now)
+	}
 	if v.absent || v.came.within(lately, j.now) || v.awaited.within(missedFor, j.now) || j.justDeserted() {
 		return
 	}
@@ -219,6 +229,9 @@ func (j *Judge) observeVisits() {
 	if v.shut() && !news.Connected {
 		// A path that resets connections may let a request through now and then, and no answer.
 		news.Served, news.Reached, news.Asked, news.Appending = false, false, false, false
+	}
+	if v.unheard.observe(news, now); v.unheard.machines > 0 {
+		news.Served = false // the fetches that wait are of clients that are gone
 	}
 	if news.Served {
 		if !v.served.within(missedAfter, now) {
@@ -304,7 +317,7 @@ func (j *Judge) deserted() bool {
 	first, second := v.outdone.lasts(waiting && outdone, outdoneFor, j.now), v.outasked.lasts(waiting && outasked, outaskedFor, j.now)
 	// A neighbour's client may leave just then by chance, but those that were cut off go on asking, and not here, for longer than a new job does.
 	insisted := v.insisting.lasts(v.finished && !own.Asked && !j.work.Clients.Reached && (asked > 0 || v.insisting.happened), timing.MetadataGap, j.now)
-	return j.cutOff() && served+asked > 0 || (first || second) && (!v.finished || insisted && asked > 0 || v.shut())
+	return j.cutOff() && served+asked > 0 || v.unheard.showsCut(expected, v.leftAt, j.now) || (first || second) && (!v.finished || insisted && asked > 0 || v.shut())
 }
 
 func (j *Judge) clientsMayBeBack() bool {
@@ -313,5 +326,6 @@ func (j *Judge) clientsMayBeBack() bool {
 		return v.steady() || lasted >= longestSpell
 	}
 	allFinished := v.quiet.lasts(!j.othersHaveClients(), lately+missedAfter, j.now)
-	return v.came.after(v.leftAt) || v.wasShut || allFinished || lasted >= v.wait.length
+	waited := lasted >= v.wait.length && !v.unheard.certain() || lasted >= longestSpell
+	return v.came.after(v.leftAt) || v.wasShut || j.work.Clients.Answered || allFinished || waited
 }

@@ -41,8 +41,10 @@ type conn struct {
 
 	// session belongs to the fetch whose turn has come.
 	session *fetchSession
-	// visit is its part in the server's [Visits].
-	visit atomic.Int32
+	// visit is its part in the server's [Visits], and visitor is its client's key from then on.
+	visit    atomic.Int32
+	visitor  atomic.Uint64
+	servedAt atomic.Int64
 
 	groupState
 	transactionState

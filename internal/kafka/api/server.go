@@ -157,12 +157,14 @@ func NewServer(backend Backend, config Config) *Server {
 func (s *Server) trackNodes() {
 	ticker := time.NewTicker(steer.ObserveInterval)
 	defer ticker.Stop()
+	roll := rollCall{visitors: s.visitors}
 	for {
 		select {
 		case <-s.ctx.Done():
 			return
 		case <-ticker.C:
 			s.nodes.Observe(s.now(), s.transport.Received())
+			s.config.Visits.callRoll(&roll, s.now())
 		}
 	}
 }

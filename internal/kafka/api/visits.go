@@ -23,6 +23,10 @@ type Visits struct {
 	polls, visitors atomic.Int64
 	// known has the keys of served clients, each at a place that follows from it.
 	known [rememberedClients]atomic.Uint64
+	// stirred is served, for the roll call, which finds silent and answered.
+	stirred  atomic.Bool
+	silent   atomic.Int64
+	answered atomic.Bool
 
 	// The first append after each Take is timed, while timeNext is set. timed counts those that are waiting.
 	timeNext    atomic.Bool
@@ -32,12 +36,21 @@ type Visits struct {
 // Take covers the time since it was last called.
 func (v *Visits) Take() fitness.Clients {
 	raise(&v.timeNext)
+	requested := v.served.Swap(false)
 	return fitness.Clients{
-		Served: v.served.Swap(false) || v.polls.Load() > 0, Asked: v.asked.Swap(false), Reached: v.reached.Swap(false),
+		Requested: requested, RollCall: fitness.RollCall{Silent: int(v.silent.Load()), Answered: v.answered.Swap(false)},
+		Served: requested || v.polls.Load() > 0, Asked: v.asked.Swap(false), Reached: v.reached.Swap(false),
 		Left: v.left.Swap(false), Connected: v.visitors.Load() > 0, Dismissed: v.dismissed.Swap(false),
 		Grouped: v.grouped.Swap(false), Quit: v.quit.Swap(false),
 		Referrals: fitness.Referrals{Named: v.named.Swap(0), Sent: v.sent.Swap(0), Sought: v.sought.Swap(0)},
 		Appending: v.timed.Load() > 0, AppendTook: time.Duration(v.took.Swap(0)),
+	}
+}
+
+func (v *Visits) callRoll(roll *rollCall, now instant) {
+	found := roll.look(v.stirred.Swap(false), now)
+	if v.silent.Store(int64(found.Silent)); found.Answered {
+		raise(&v.answered)
 	}
 }
 
@@ -78,10 +91,13 @@ func (c *call) noteMember() {
 }
 
 func (c *call) noteServed() {
-	if v := c.conn.server.config.Visits; c.conn.visit.Load() == notServed && c.conn.visit.CompareAndSwap(notServed, visiting) {
+	v := c.conn.server.config.Visits
+	raise(&v.stirred)
+	if c.conn.servedAt.Store(int64(c.Arrived())); c.conn.visit.Load() == notServed && c.conn.visit.CompareAndSwap(notServed, visiting) {
 		v.visitors.Add(1)
 		key := c.request().Client().Key
 		v.known[key%rememberedClients].Store(key)
+		c.conn.visitor.Store(key)
 	}
 }
 

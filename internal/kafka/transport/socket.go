@@ -29,6 +29,8 @@ type socket interface {
 	hasHungUp() bool
 	// traffic does not wait, and anyone may call it.
 	traffic() (seen traffic, known bool)
+	// keepAlive is likewise.
+	keepAlive(net.KeepAliveConfig)
 
 	// writeNow sends as much as it can without waiting.
 	writeNow(pieces [][]byte) (int, error)
@@ -52,6 +54,7 @@ type traffic struct {
 	// unreadBytes is how many wait for the node, and crammed says that the client may be unable to send more.
 	unreadBytes int
 	crammed     bool
+	contact     Contact
 }
 
 // resetOnClose chooses what the kernel does to a connection whose descriptor is closed, as
@@ -83,6 +86,8 @@ type MemoryConn interface {
 	HasHungUp() bool
 	// Queues returns the bytes that wait to be read and the room for them, and the bytes written that have and have not reached the other end.
 	Queues() (unread, room int, delivered, undelivered uint64)
+	// Contact returns the Quiet and Owed of a [Contact].
+	Contact() (quiet time.Duration, owed bool)
 }
 
 // A MemoryListener is a listener that is not the kernel's.
@@ -101,14 +106,16 @@ func hasHungUp(conn net.Conn) bool {
 
 func trafficOf(conn net.Conn) (seen traffic, known bool) {
 	if memory, inMemory := bare(conn).(MemoryConn); inMemory {
-		return trafficIn(memory.Queues()), true
+		seen = trafficIn(memory.Queues())
+		seen.contact.Quiet, seen.contact.Owed = memory.Contact()
+		return seen, true
 	}
 	return kernelTraffic(conn)
 }
 
 func trafficIn(unread, room int, delivered, undelivered uint64) traffic {
 	// The kernel's own overhead can take most of the room.
-	return traffic{delivered, unread > 0, undelivered > 0, unread, unread > room/4}
+	return traffic{deliveredBytes: delivered, unread: unread > 0, undelivered: undelivered > 0, unreadBytes: unread, crammed: unread > room/4}
 }
 
 func bare(conn net.Conn) net.Conn {

@@ -124,6 +124,15 @@ func (s *polledSocket) traffic() (traffic, bool) {
 	return trafficOfFD(s.fd)
 }
 
+func (s *polledSocket) keepAlive(config net.KeepAliveConfig) {
+	s.fdMu.RLock()
+	defer s.fdMu.RUnlock()
+	// These fail only if it is closed already. The last sends a keep-alive at once, if one is then overdue.
+	_ = unix.SetsockoptInt(s.fd, unix.IPPROTO_TCP, unix.TCP_KEEPCNT, config.Count)
+	_ = unix.SetsockoptInt(s.fd, unix.IPPROTO_TCP, unix.TCP_KEEPINTVL, int(config.Interval/time.Second))
+	_ = unix.SetsockoptInt(s.fd, unix.IPPROTO_TCP, unix.TCP_KEEPIDLE, int(config.Idle/time.Second))
+}
+
 func (s *polledSocket) writeNow(pieces [][]byte) (sent int, err error) {
 	s.fdMu.RLock()
 	defer s.fdMu.RUnlock()
@@ -207,5 +216,11 @@ func trafficOfFD(fd int) (seen traffic, known bool) {
 	if infoErr != nil || inErr != nil || outErr != nil || roomErr != nil {
 		return seen, false
 	}
-	return trafficIn(int(unread), room, info.Bytes_acked, uint64(undelivered)), true
+	seen = trafficIn(int(unread), room, info.Bytes_acked, uint64(undelivered))
+	seen.contact = Contact{
+		Quiet:     time.Duration(min(info.Last_ack_recv, info.Last_data_recv)) * time.Millisecond,
+		RoundTrip: time.Duration(info.Rtt) * time.Microsecond,
+		Owed:      info.Unacked > 0 || info.Probes > 0,
+	}
+	return seen, true
 }

@@ -22,6 +22,12 @@ type Conn struct {
 
 	unread         bytes.Buffer
 	gotEnd, broken bool
+	// heardAt is when the peer's host last sent or acknowledged anything. It is sent a keep-alive after idleTime, unless that is 0.
+	heardAt  time.Time
+	idleTime time.Duration
+	// probed says that one has been lost, and probeAt when the next is due at the earliest.
+	probed  bool
+	probeAt time.Time
 
 	writing     bool // one Write's bytes stay together
 	sentEnd     bool
@@ -39,7 +45,7 @@ type packet struct {
 }
 
 func newConn(h *Host, address netip.AddrPort) *Conn {
-	c := &Conn{socket: newSocket(h, address)}
+	c := &Conn{socket: newSocket(h, address), heardAt: time.Now()}
 	h.conns[c] = true
 	return c
 }
@@ -112,6 +118,8 @@ func (c *Conn) deliver() {
 		case c.peer.unread.Len()+len(p.data) > BufferBytes:
 			return
 		default:
+			c.hear()
+			c.peer.hear()
 			c.outbox[0] = packet{}
 			c.outbox, c.resendAfter = c.outbox[1:], 0
 			c.undelivered, c.delivered = c.undelivered-len(p.data), c.delivered+uint64(len(p.data))
@@ -220,6 +228,25 @@ func (c *Conn) Queues() (unread, room int, delivered, undelivered uint64) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	return c.unread.Len(), BufferBytes, c.delivered, uint64(c.undelivered)
+}
+
+// SetKeepAliveConfig goes by Idle alone, and no silence ends the connection.
+func (c *Conn) SetKeepAliveConfig(config net.KeepAliveConfig) error {
+	return c.change(func() { c.idleTime = config.Idle })
+}
+
+func (c *Conn) hear() { c.heardAt, c.probed = time.Now(), false }
+
+// Contact implements transport.MemoryConn. Nothing else shows a keep-alive, so one that is due is sent only now.
+func (c *Conn) Contact() (quiet time.Duration, owed bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.idleTime > 0 && time.Since(c.heardAt) >= c.idleTime && time.Until(c.probeAt) <= 0 && len(c.outbox) == 0 {
+		if c.probed, c.probeAt = true, time.Now().Add(c.idleTime); !c.host.net.isCut(c.host.IP, c.peer.host.IP) {
+			c.hear()
+		}
+	}
+	return time.Since(c.heardAt), c.probed || c.resendAfter > 0
 }
 
 func (c *Conn) LocalAddr() net.Addr  { return net.TCPAddrFromAddrPort(c.address) }

@@ -1,0 +1,103 @@
+//go:build synctests
+
+package virtual_test
+
+import (
+	"net"
+	"slices"
+	"strconv"
+	"testing"
+	"time"
+
+	"github.com/twmb/franz-go/pkg/kgo"
+	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"driftlog/test/virtual"
+)
+
+const spread = 24
+
+// keepAppending has a new client append to every partition ten times a second, until the test ends.
+func keepAppending(t *testing.T, c *virtual.Cluster) {
+	producer := placingProducer(c)
+	go func() {
+		for ; t.Context().Err() == nil; time.Sleep(100 * time.Millisecond) {
+			for p := range int32(spread) {
+				producer.TryProduce(t.Context(), &kgo.Record{Topic: orders, Partition: p}, nil)
+			}
+		}
+	}()
+}
+
+// offered asks one node whether it names another as a leader, and lists it as a broker, to a new client.
+func offered(t *testing.T, c *virtual.Cluster, by, n *virtual.Node) (leads, listed bool) {
+	t.Helper()
+	client := c.Client(kgo.SeedBrokers(by.Address))
+	defer client.Close()
+	reply, err := (&kmsg.MetadataRequest{Topics: []kmsg.MetadataRequestTopic{{Topic: new(orders)}}}).RequestWith(t.Context(), client.SeedBrokers()[0])
+	if err != nil {
+		t.Fatal(err)
+	}
+	isIt := func(b kmsg.MetadataResponseBroker) bool {
+		return net.JoinHostPort(b.Host, strconv.Itoa(int(b.Port))) == n.Address
+	}
+	if i := slices.IndexFunc(reply.Brokers, isIt); i >= 0 {
+		leads = slices.ContainsFunc(reply.Topics[0].Partitions, func(p kmsg.MetadataResponseTopicPartition) bool { return p.Leader == reply.Brokers[i].NodeID })
+	}
+	if reply, err = (&kmsg.MetadataRequest{Topics: []kmsg.MetadataRequestTopic{}}).RequestWith(t.Context(), client.SeedBrokers()[0]); err != nil {
+		t.Fatal(err)
+	}
+	return leads, slices.ContainsFunc(reply.Brokers, isIt)
+}
+
+func busyCluster(t *testing.T, c *virtual.Cluster, shape virtual.Option) (owner, other *virtual.Node) {
+	nodes := c.Start(3, shape)
+	c.CreateTopic(orders, spread)
+	for range 3 {
+		keepAppending(t, c)
+	}
+	time.Sleep(10 * time.Second)
+	owner = c.Owner(orders, 0)
+	return owner, nodes[(slices.Index(nodes, owner)+1)%len(nodes)]
+}
+
+// librdkafka and franz-go look for another coordinator once theirs is not listed.
+func TestANodeThatOnlyClientsCannotReachIsOfferedToNobodyFromTwoSecondsOnUntilTheyCan(t *testing.T) {
+	for name, shape := range shapes {
+		t.Run(name, func(t *testing.T) {
+			virtual.Run(t, func(t *testing.T, c *virtual.Cluster) {
+				victim, other := busyCluster(t, c, shape)
+				if leads, listed := offered(t, c, other, victim); !leads || !listed {
+					t.Fatal("it is not offered in the first place")
+				}
+				heal, began := victim.CutFromClients(), time.Now()
+				for time.Sleep(1750 * time.Millisecond); time.Since(began) < 90*time.Second; time.Sleep(time.Second) {
+					if leads, listed := offered(t, c, other, victim); leads || listed {
+						t.Fatalf("after %v it leads: %v, and is listed: %v", time.Since(began), leads, listed)
+					}
+				}
+				heal()
+				c.Await("it is offered again", func() bool {
+					leads, listed := offered(t, c, other, victim)
+					return leads && listed
+				})
+			})
+		})
+	}
+}
+
+func TestNoNodeLeavesTheMapsWhenAllClientsMachinesVanish(t *testing.T) {
+	virtual.Run(t, func(t *testing.T, c *virtual.Cluster) {
+		busyCluster(t, c, shapes["three-lanes"])
+		for _, n := range c.Nodes() {
+			defer n.CutFromClients()()
+		}
+		for began := time.Now(); time.Since(began) < 10*time.Second; time.Sleep(50 * time.Millisecond) {
+			for _, n := range c.Nodes() {
+				if n.Metric("driftlog_unvisited") > 0 {
+					t.Fatalf("%v has left after %v", n, time.Since(began))
+				}
+			}
+		}
+	})
+}
