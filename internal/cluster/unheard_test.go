@@ -13,8 +13,8 @@ func TestANodeWhoseClientsMachinesStopAnsweringLeavesTheMapsAtOnce(t *testing.T)
 		n.run(600 * time.Millisecond)
 		victim.roll.Silent = machines
 		n.run(200 * time.Millisecond)
-		if n.wantUnvisitedFor(victim, 10*time.Second); victim.self.Shut != (machines > 1) {
-			t.Errorf("with %d silent it has left the brokers: %v", machines, victim.self.Shut)
+		if n.wantUnvisitedFor(victim, 10*time.Second); !victim.self.Shut {
+			t.Errorf("with %d silent it is still a broker", machines)
 		}
 		victim.roll.Silent, victim.roll.Answered = 0, true
 		n.run(200 * time.Millisecond)
@@ -37,4 +37,14 @@ func TestSilentMachinesMoveNothingIfTheyMayHaveDied(t *testing.T) {
 			n.wantUnvisitedFor(nil, 10*time.Second)
 		})
 	}
+}
+
+func TestOneSilentMachineKeepsANodeOutForOnlyAMinute(t *testing.T) {
+	n := busyNetwork(t, 3, 0, 1, 2)
+	victim := n.owner(0)
+	victim.cut = true
+	n.run(600 * time.Millisecond)
+	victim.roll.Silent = 1
+	n.run(blindSpell + time.Second)
+	n.wantUnvisitedFor(nil, time.Minute)
 }

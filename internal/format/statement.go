@@ -107,7 +107,7 @@ type Statement struct {
 	Warm   []LaneID
 	Seat   Seat
 	// Unvisited says that clients may be unable to reach it, so maps are to send them to others. Shut says that this
-	// is more than a guess: its own address has stopped answering.
+	// is more than a guess: its own address or its clients' machines have stopped answering.
 	Unvisited, Shut bool
 	// Crowding is how many of every MaxCrowding clients maps are to send to others, since it cannot serve them all.
 	Crowding uint8

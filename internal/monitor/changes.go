@@ -44,7 +44,7 @@ func Trouble(v *routing.View) string {
 	case v.Self.Condition == format.Slow:
 		return "this node's work is late, and other nodes have shown that they could do it on time; check its network and its CPU"
 	case v.Self.Shut: // a node that only guesses that clients cannot reach it says nothing
-		return fmt.Sprintf("this node's clients have vanished, and it no longer answers at its own address; check that they can reach %s", v.Self.Address())
+		return fmt.Sprintf("this node's clients have vanished, and their machines no longer answer it, or it no longer answers at its own address; check that they can reach %s", v.Self.Address())
 	case v.Fitness.Stuck:
 		return "the store leaves this node's segments undecided, and no other node is known to do better"
 	}

@@ -92,7 +92,7 @@ func (n *Node) addGauges(factory promauto.Factory) {
 	} {
 		factory.NewGaugeFunc(prometheus.GaugeOpts{
 			Name: "driftlog_unfit", ConstLabels: prometheus.Labels{"why": why},
-			Help: "Whether this node is stuck (its segments do not land), deserted (its clients have vanished, and its own address has stopped answering), slow (it is late, and other nodes could do its work on time) or small (the groups or the catalog do not fit its memory, and other nodes can hold them).",
+			Help: "Whether this node is stuck (its segments do not land), deserted (its clients have vanished, and their machines or its own address have stopped answering), slow (it is late, and other nodes could do its work on time) or small (the groups or the catalog do not fit its memory, and other nodes can hold them).",
 		}, n.ofView(func(v *routing.View) float64 { return oneIf(holds(v)) }))
 	}
 	for of, delay := range map[string]func(fitness.Delays) time.Duration{

@@ -92,7 +92,7 @@ type Verdict struct {
 	Probe     Probe
 	DropProbe bool
 	// Unvisited keeps the node out of the maps. CallSelf asks for a call to its own address. Answers says that
-	// the last got through, and Shut that an unvisited node's did not, though an earlier one had, or that several clients' machines have stopped answering it.
+	// the last got through, and Shut that an unvisited node's did not, though an earlier one had, or that its clients' machines have stopped answering it.
 	Unvisited, CallSelf, Answers, Shut bool
 }
 
@@ -261,7 +261,7 @@ func (j *Judge) Verdict() Verdict {
 		Silent: j.silent(), Refusing: j.work.Store.Silence > refuseAfter, Storeless: j.storeless,
 		Outpaced: j.outpaced(), Relieves: j.relieves,
 		Delays: j.signs.Delays, Probe: j.wantedProbe(), DropProbe: j.probeFailed(),
-		Unvisited: unvisited, CallSelf: j.wantsCall(), Answers: v.answered.happened && !v.shut(), Shut: unvisited && (v.shut() || v.unheard.certain()),
+		Unvisited: unvisited, CallSelf: j.wantsCall(), Answers: v.answered.happened && !v.shut(), Shut: unvisited && (v.shut() || v.unheard.machines > 0),
 	}
 }
 

@@ -32,10 +32,10 @@ func (u *unheard) observe(news Clients, now time.Duration) {
 	}
 }
 
-// certain reports whether it is more than one machine's failure could explain.
-func (u *unheard) certain() bool { return u.machines > 1 }
+// several reports whether it is more than one machine's failure could explain.
+func (u *unheard) several() bool { return u.machines > 1 }
 
 // showsCut holds once for each silence. A lone machine only hastens what its clients would bring about by staying away.
 func (u *unheard) showsCut(expected bool, leftAt, now time.Duration) bool {
-	return (u.certain() || u.machines > 0 && expected) && u.since.after(max(leftAt, now-missedAfter)) && u.elsewhere.within(justNow, now)
+	return (u.several() || u.machines > 0 && expected) && u.since.after(max(leftAt, now-missedAfter)) && u.elsewhere.within(justNow, now)
 }

@@ -17,7 +17,7 @@ import (
 //	it used to get through when it called its own advertised address, and now does not
 //
 // If they do not come, it leaves the maps. That is a guess, and costs a hop if it is wrong: the node keeps its
-// lanes and its seat, and serves whoever comes. It stays among the brokers too, unless its own calls fail.
+// lanes and its seat, and serves whoever comes. It stays among the brokers too, unless its own calls fail or their machines fall silent.
 // Silence alone takes seconds to mean anything. With a call that fails, or with machines that
 // have stopped answering (unheard.go), it takes about one, so readers keep their 2 s.
 
@@ -326,6 +326,6 @@ func (j *Judge) clientsMayBeBack() bool {
 		return v.steady() || lasted >= longestSpell
 	}
 	allFinished := v.quiet.lasts(!j.othersHaveClients(), lately+missedAfter, j.now)
-	waited := lasted >= v.wait.length && !v.unheard.certain() || lasted >= longestSpell
+	waited := lasted >= v.wait.length && !v.unheard.several() || lasted >= longestSpell
 	return v.came.after(v.leftAt) || v.wasShut || j.work.Clients.Answered || allFinished || waited
 }
