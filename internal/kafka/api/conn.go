@@ -125,6 +125,7 @@ func (c *conn) CheckDeadlines(now instant) {
 
 func (c *conn) Closed() {
 	c.client.Closed()
+	c.route.Closed()
 	hungUpOn := c.server.transactors.leave(c)
 	if v := c.server.config.Visits; c.visit.Swap(gone) == visiting {
 		if v.visitors.Add(-1) == 0 && hungUpOn {

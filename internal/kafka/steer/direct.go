@@ -27,6 +27,9 @@ type Direct struct {
 	Crowded func() bool
 	// Jitter draws a duration that is less than its limit.
 	Jitter func(limit time.Duration) time.Duration
+
+	// orphans are referrals whose connections have closed, each at a place that follows from its key.
+	orphans [rememberedReferrals]atomic.Pointer[referral]
 }
 
 // A directConn is the [Router] of one such client.
@@ -49,7 +52,7 @@ type directConn struct {
 	reading, asking routeState
 	steerFrom       instant
 	// referral is the last one, until its partition comes back.
-	referral *referral
+	referral atomic.Pointer[referral]
 
 	widening widening
 	// seeded is for [directConn.closesSeed].

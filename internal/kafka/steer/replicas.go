@@ -33,6 +33,40 @@ type referral struct {
 	partition format.Partition
 	offset    int64
 	at        instant
+	// key is by its client, rack and partition, or 0 if that client would come back on the same connection.
+	key uint64
+}
+
+// franz-go closes its idle connection to the leader while it waits for a node that it cannot reach, and comes back on a new one.
+// A client that comes sooner than one timeout, or later than several, is rather another of the same name.
+const (
+	rememberedReferrals     = 1 << 10
+	soonestBack, latestBack = 10 * time.Second, 90 * time.Second
+)
+
+func (c *directConn) referralKey(f *FetchRoute, p format.Partition) uint64 {
+	if !c.asksSeldom() {
+		return 0
+	}
+	return format.Mix(format.Mix(f.Client().Key^compat.ClientOf("", f.Rack).Key, uint64(p.Topic)), p.Index)
+}
+
+func (c *directConn) Closed() {
+	if sent := c.referral.Load(); sent != nil && sent.key != 0 {
+		c.orphans[sent.key%rememberedReferrals].Store(sent)
+	}
+}
+
+// adoptReferral is for a connection's first fetch that could be steered.
+func (c *directConn) adoptReferral(f *FetchRoute, reads []lane.Read, now instant) {
+	for i := range reads {
+		key := c.referralKey(f, reads[i].Partition)
+		place := &c.orphans[key%rememberedReferrals]
+		if sent := place.Load(); sent != nil && sent.key == key && now-sent.at >= soonestBack && now-sent.at <= latestBack && place.CompareAndSwap(sent, nil) {
+			c.referral.Store(sent)
+			return
+		}
+	}
 }
 
 // preferReplicas redirects the reads that another node is to serve.
@@ -40,21 +74,30 @@ func (c *directConn) preferReplicas(f *FetchRoute, reads []lane.Read, now instan
 	if !f.isSteerable() {
 		return nil
 	}
+	if c.steerFrom == 0 {
+		c.steerFrom = now
+		c.adoptReferral(f, reads, now)
+	}
 	if c.noteReturn(f, reads, now); now < c.steerFrom {
 		return nil
 	}
+	var last *lane.Read
 	for i := range reads {
 		if broker, steered := c.Cluster.Steer(f.Rack, &reads[i]); steered {
 			*away.of(reads, i) = Redirect{Preferred: true, Replica: broker}
-			c.steerFrom, c.referral = now+steerAgainAfter, &referral{reads[i].Partition, reads[i].Offset, now}
+			last = &reads[i]
 		}
+	}
+	if last != nil {
+		c.steerFrom = now + steerAgainAfter
+		c.referral.Store(&referral{last.Partition, last.Offset, now, c.referralKey(f, last.Partition)})
 	}
 	return away
 }
 
 // noteReturn keeps a reader here that has come back with nothing, though there was something to read.
 func (c *directConn) noteReturn(f *FetchRoute, reads []lane.Read, now instant) {
-	sent := c.referral
+	sent := c.referral.Load()
 	if sent == nil {
 		return
 	}
@@ -62,7 +105,7 @@ func (c *directConn) noteReturn(f *FetchRoute, reads []lane.Read, now instant) {
 	if i < 0 {
 		return
 	}
-	c.referral = nil
+	c.referral.Store(nil)
 	read := reads[i]
 	if _, steered := c.Cluster.Steer(f.Rack, &read); steered && read.Offset == sent.offset && read.Offset < read.Limit() {
 		c.steerFrom = max(c.steerFrom, now+min(RestPerAbsence*(now-sent.at), timing.MetadataAge))

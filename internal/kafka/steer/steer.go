@@ -50,6 +50,8 @@ type Router interface {
 
 	// ResetReason is asked every so often. Unless it is empty, the connection is reset.
 	ResetReason() string
+	// Closed is called once. Requests may still be running.
+	Closed()
 }
 
 // A Wait comes before a reply that says where to go.
