@@ -249,7 +249,7 @@ func (n *Node) laneConfig(ctx context.Context) laneio.Config {
 		Metrics: laneio.NewMetrics(n.registry, tail, cold), Limits: limits, Logger: n.logger,
 		Budget: n.budget, Send: n.sendMessages, RootBytes: n.rootBytes, Progress: &lane.Progress{}, NotifyShards: n.notifyShards,
 
-		Recaller: laneio.NewRecaller(n.store, memory.Spills), Cleaner: laneio.NewCleaner(memory.Pass),
+		Recaller: laneio.NewRecaller(n.store, memory.Spills), Cleaner: laneio.NewCleaner(memory.Pass), NodeFailedWithin: n.someFailedWithin,
 	}
 }
 

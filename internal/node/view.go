@@ -23,6 +23,11 @@ func (n *Node) shardsElsewhere() (sizes []format.ShardSize) {
 	return sizes
 }
 
+func (n *Node) someFailedWithin(d time.Duration) bool {
+	server := n.server.Load()
+	return server != nil && server.NodeFailedWithin(d)
+}
+
 func (n *Node) local() cluster.Local {
 	n.activity.Tick(n.now())
 	snapshot := n.catalog.Snapshot()

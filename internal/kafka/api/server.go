@@ -181,6 +181,9 @@ func (s *Server) Shutdown(ctx context.Context) error {
 	return s.transport.Shutdown(ctx)
 }
 
+// NodeFailedWithin reports whether some node has died, frozen or been cut off so lately.
+func (s *Server) NodeFailedWithin(d time.Duration) bool { return s.nodes.FailedSince(s.now() - d) }
+
 // HangUp resets every client's connection. New ones are still taken.
 func (s *Server) HangUp() { s.transport.HangUp() }
 

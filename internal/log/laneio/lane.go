@@ -39,6 +39,8 @@ type Config struct {
 	Cleaner *Cleaner
 	// RootBytes is as in [chores.Host].
 	RootBytes func() int64
+	// NodeFailedWithin reports whether some node has died, frozen or been cut off so lately. It may be nil.
+	NodeFailedWithin func(time.Duration) bool
 	// Send takes messages to the shards of transactions. It must not block, and may be nil.
 	Send func([]part.Message)
 	// NotifyShards tells the owners of some shards, a bit for each, of this node's Progress. It must not block. Both may be nil.

@@ -19,8 +19,8 @@ import (
 )
 
 const (
-	// maxUnpackedAge is when a quiet lane packs. With expiryInterval it lets a retention.ms of
-	// 10 s take effect within 45.
+	// maxUnpackedAge is when a quiet lane packs, at the latest. With expiryInterval it lets
+	// retention.ms take effect within 35 s.
 	maxUnpackedAge = 25 * time.Second
 	// checkpointInterval bounds how many slots a node must read to open a lane that it was not following.
 	checkpointInterval = 10 * time.Second
@@ -76,7 +76,7 @@ func (l *Lane) newChores() *chores.Chores {
 	tail, index := l.config.Tail, l.config.Cold.Index()
 	index.Client = countingClient{index.Client, l.config.Metrics.written}
 	return chores.New(chores.Host{
-		Index: index, Topics: l.config.Topics, Bounds: l.config.Limits.Bounds,
+		Index: index, Topics: gracedTopics{l.config.Topics, l.config.NodeFailedWithin}, Bounds: l.config.Limits.Bounds,
 		State: l.owner.State(), Lock: l.mu.RLocker(), Commit: l.commit,
 		Freeze: func(ctx context.Context, cargo fold.Cargo) error {
 			return l.await(ctx, func(o *lane.Owner, done func(error)) { o.Freeze(cargo, done) })
@@ -149,7 +149,7 @@ func (l *Lane) packer() func() outcome {
 			return outcome{wait: lookInterval}
 		}
 		filling := began.Sub(fillingSince)
-		if failure == nil && !inherited && filling < l.chores.Urgency(maxUnpackedAge, true) && !tail.WantsPack(l.ID, unpackedBytes) {
+		if failure == nil && !inherited && filling < l.unpackedAge() && !tail.WantsPack(l.ID, unpackedBytes) {
 			return outcome{wait: lookInterval}
 		}
 		var packs int
