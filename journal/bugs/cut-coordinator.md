@@ -53,5 +53,7 @@ It was not run on the cut. Both attempts trade a delay in a rare fault for error
 
 **franz-go can lose its session too.** In the run with the first attempt, which changed nothing for that client, one of its members also lost its partitions 46 s into the cut. That was not traced.
 
+**Narrowed.** A node now [leaves the brokers](named-while-cut.md) when two clients' machines stop answering TCP, which a producer's pause does not cause. The bug remains behind a proxy, and for a lone client.
+
 **Next:** have an unvisited node tell the others which clients' heartbeats stopped on connections that are still open, and leave it out for those clients alone. That needs a new field in a node's statement.
 Or have librdkafka's connection to its coordinator follow that broker's address, as its other connections do. An alias would then move it. Propose that to its authors.

@@ -10,3 +10,5 @@ In [a cut of 70 s](../check-of-promises.md#at-c439419) it waited 29 s, and stock
 that it is cut off, and then nothing that a node says is read. That partial cure was not built.
 
 **Test.** `TestFranzGoLeavesANodeThatItCannotReachWithinTenSeconds` is the expected failure, `queued-dials`, with the real client in virtual time.
+
+**Narrowed.** Stock franz-go's wait had [another cause](named-while-cut.md#a-wrong-guess), which is fixed where the node's kernel shows the cut.

@@ -29,7 +29,7 @@ But a sound node then left the maps when its client paused for 2 s, and when a j
 
 Going by requests alone, no rule can keep both. At first a cut shows the nodes exactly what a pause does: no request, no closed connection, and no client that has timed out and asked elsewhere.
 
-**Next:** ask the kernel. A paused client's machine acknowledges a reply or a keep-alive, and one that is cut off does not. That would not see past a proxy that ends the connection itself.
+**Since then** a node [asks the kernel](named-while-cut.md). That does not see past a proxy that ends the connection itself.
 
 ## named-while-slow
 

@@ -1,6 +1,6 @@
 # A consumer is steered again to a node that it cannot reach
 
-**This bug is open,** as `steered-again`. It is what is left of [H8](h8-steered-for-ever.md), and breaks promise 123.
+**This bug is fixed.** It was what was left of [H8](h8-steered-for-ever.md), and broke promise 123.
 
 **How it showed.** In a trial, clients were cut off from the one node of a zone. A stock franz-go consumer of one partition, which named that zone, had read nothing after 120 s.
 
@@ -15,4 +15,7 @@ On a new one it is taken for a new reader, and steered again. In the four slow r
 
 **The test** is `TestAReaderThatGotNothingWhereItWasSteeredIsServedOnANewConnection`, in virtual time.
 
-**Left to try.** The node could remember the read by the client's address, `client.id` and rack. No fix has been tried.
+**The fix.** When a franz-go connection closes with a read still sent away, the node remembers that read by the client's address, `client.id`, rack and partition, in a table of 1,024.
+A new connection that asks for that partition 10 to 90 s after it was sent away takes the memory over, and H8's rule applies. The trial with real processes was not run again.
+
+**The cost.** A second run of one consumer, from the same offset and within those times, is taken for the first. It reads across zones for up to five minutes.
