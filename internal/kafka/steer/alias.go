@@ -57,9 +57,10 @@ func (c *directConn) asksAnyBroker(topics int) bool {
 }
 
 // withoutShut leaves out an owner that has said that clients cannot reach it, and is now only a replica. For as long as
-// franz-go has its address, it sends its heartbeats there, and some of its requests for Metadata.
+// franz-go has its address, it sends its heartbeats there, and some of its requests for Metadata. librdkafka too keeps a coordinator
+// that is listed. Its releases that drop one which is not are those that need [compat.SpareJoins].
 func (c *directConn) withoutShut(named []wire.Broker, topics int) []wire.Broker {
-	if !c.asksAnyBroker(topics) {
+	if !c.asksAnyBroker(topics) && !c.client.Gets(compat.SpareJoins) {
 		return named
 	}
 	r := c.snapshot()
