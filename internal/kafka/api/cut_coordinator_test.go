@@ -35,3 +35,18 @@ func TestLibrdkafkaIsTakenOffACoordinatorThatOnlyClientsCannotReach(t *testing.T
 		}
 	})
 }
+
+// Such a node has left the brokers, but is still a replica of the partitions that it owns.
+func TestLibrdkafkaIsTakenOffACoordinatorThatIsSureThatClientsCannotReachIt(t *testing.T) {
+	inVirtualTime(t, Config{}, func(t *testing.T, s *testServer) {
+		s.fake.change(func() {
+			s.fake.moved[events(1)], s.fake.settled = true, true
+			s.fake.crew, s.fake.shunned = []wire.Broker{s.fake.self}, []int32{otherBroker.ID}
+		})
+		s.silence(otherBroker)
+		brokers := ask[*kmsg.MetadataResponse](s.dialAs("librdkafka", "2.16.1"), metadataAt(12, "events")).Brokers
+		if slices.ContainsFunc(brokers, func(b kmsg.MetadataResponseBroker) bool { return b.NodeID == otherBroker.ID }) {
+			t.Errorf("it is among %v", brokers)
+		}
+	})
+}

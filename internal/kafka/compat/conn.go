@@ -132,8 +132,11 @@ type Request struct {
 // Client is who sent the request, as any node would tell.
 func (r Request) Client() Client { return ClientOf(r.socket.Host(), r.ClientID) }
 
-// Recognize is for an ApiVersions request of a version that is served.
+// Recognize is for an ApiVersions request of a version that is served. A later one with no name is only a ping, and changes nothing.
 func (r Request) Recognize(req *kmsg.ApiVersionsRequest) {
+	if req.ClientSoftwareName == "" && r.greeting.Load() > 0 && !r.unnamed.Load() {
+		return
+	}
 	r.unnamed.Store(req.ClientSoftwareName == "")
 	r.notSarama.Store(!sarama.is(req.ClientSoftwareName, req.ClientSoftwareVersion))
 	r.oldSarama.Store(isOldSarama(req.ClientSoftwareName, req.ClientSoftwareVersion))
