@@ -11,4 +11,4 @@ that it is cut off, and then nothing that a node says is read. That partial cure
 
 **Test.** `TestFranzGoLeavesANodeThatItCannotReachWithinTenSeconds` is the expected failure, `queued-dials`, with the real client in virtual time.
 
-**Narrowed.** Stock franz-go's wait had [another cause](named-while-cut.md#a-wrong-guess), which is fixed where the node's kernel shows the cut.
+**Narrowed.** Stock franz-go's wait had [another cause](forgotten-after-a-ping.md), which is fixed. With short timeouts the longest ack fell from 9 s to 3 s, where the node's [kernel shows the cut](named-while-cut.md).

@@ -23,13 +23,13 @@ It comes back when a witness answers or a client comes. Otherwise it waits a min
 
 A ping has no room for a new field that commit 5b3c11be would skip, and its `Served` lingers for 1.5 s, or 6.5 s with a waiting fetch. So a node that has had a request sets its own bit among the nodes that it has named. Old nodes read only their own bit.
 
-## A wrong guess
+## Wrong guesses
 
-At first one silent machine took the node out of the maps but left it among the brokers, as a guess does. Readers were on time, but stock franz-go's acks still took as long as the cut.
-Its debug log showed why: the nudge's alias freed it, it asked for Metadata in the same millisecond, and that reply gave it the true address back.
-Putting the alias in Metadata would also do that after a mere guess, and drop the requests of a producer without idempotence in a sound cluster. So the node leaves the brokers.
+At first one silent machine took the node out of the maps but left it among the brokers, as a guess does. Readers were on time, but a group's commits waited for the whole cut, since a client keeps a coordinator that is listed.
+Leaving the brokers was not enough for librdkafka, whose commits still took 27.5 s: the node owned a lane, so Metadata listed it as a replica. It is now left out for that client, as it was for franz-go.
 
-Slowest ack of 20 stock franz-go producers, in a cut of 90 s in virtual time: 20.2 s if the node stays listed, and 2.8 s if it does not.
+Stock franz-go's acks also took as long as the cut. In virtual time we saw that with a listed node (20.2 s, against 2.8 s), and took it for the cause. But a test binary gives its release as "unknown", and so gets
+[two refusals for a nudge](p-promises-of-time.md#stays-at-frozen). With its true release it took 2.6 s either way. The check's wait had [another cause](forgotten-after-a-ping.md).
 
 ## Figures
 

@@ -43,6 +43,8 @@ when it was asked directly, which no stock client does. It now reports that as t
 A living node gets a producer off a frozen one by [refusing one of its batches](../one-nudge.md). The test has the two cases in which that fails. A producer that sends nothing to another node cannot be told.
 One that connects just after the freeze waits for ApiVersions, whatever a hint says. They wait 40 s and 10 s. The first is twice its request timeout, and we did not trace the second half. In the same rig, a producer that was already busy at both nodes left in time.
 An independent check saw 20.4 s and 50.2 s. It kept no record of the wire, so we do not know which case those were. Its longest waits were of producers that seldom send.
+Most of that check's waits had [another cause](forgotten-after-a-ping.md), which is fixed.
+A third case is a release before 1.22.2, or one that does not give its own. It is [put in doubt first](l1-false-acks.md), which makes it ask some broker for Metadata before it has an alias. If that is the silent one, it waited 32 s in virtual time.
 Retention runs meanwhile, so [an event can expire before its ack](../check-of-promises.md#n9-an-ack-after-the-event-had-expired).
 
 **Next:** no node can reach the first kind, since it has no request there. For the second, franz-go would have to drop a connection that is still being set up when the broker's address changes. Propose that to its authors.
