@@ -262,3 +262,8 @@ T transactions, H a hang, S security, M memory, P a promise of time, and C a tes
 | [dating-stall](dating-stall.md) | A late pack waits for a listing while appends wait for it (open) |
 | [repeated-resources](repeated-resources.md) | A request that named one topic many times filled the catalog's queue |
 | [settings-dropped-by-an-old-node](settings-dropped-by-an-old-node.md) | A node of 7108f58 can drop a topic's newer settings (open) |
+| [named-while-cut](named-while-cut.md) | Readers were sent to a node that only clients could not reach |
+| [forgotten-after-a-ping](forgotten-after-a-ping.md) | franz-go lost its workarounds by opening a connection early |
+| [expired-before-its-ack](expired-before-its-ack.md) | An event expired before its ack was sent |
+| [healthy-bootstrap-off](healthy-bootstrap-off.md) | Java leaves a frozen node only with a flag (open) |
+| [franz-go-eof-behind-proxy](franz-go-eof-behind-proxy.md) | franz-go fails appends behind a proxy that hides resets (open) |

@@ -12,4 +12,10 @@ The connection got no nudge and no alias, nor any other workaround that goes by 
 
 **The test** is `TestFranzGoThatOpenedItsConnectionsEarlyLeavesAFrozenNodeWithinThreeSeconds`. **The cost** is none.
 
-FIGURES
+| stock franz-go's slowest ack, in one run each | before | after |
+|---|--:|--:|
+| `client-cuts`, with four cuts of 10 s | 24.2 s | 2.4 s |
+| `freeze`, producers that seldom send | 65.9 s | 12.9 s |
+| `freeze`, short-lived producers | 50.3 s | 45.4 s |
+
+The last were not traced. They keep starting from a bootstrap name that still leads to the frozen node.

@@ -33,7 +33,14 @@ Stock franz-go's acks also took as long as the cut. In virtual time we saw that 
 
 ## Figures
 
-RESULTS
+These are that check's runs, each with a new seed, on seven cores.
+
+| | before | after |
+|---|--:|--:|
+| late probes in `single-faults` | 140 of 30,317 | none, in two runs |
+| late probes in `client-cuts`, which has four cuts | not run | none, in three runs |
+| the longest gap in a partition's acks | 4.1 s | 1.5 s |
+| librdkafka's slowest commit, with its coordinator cut for 16 s | 27.5 s, while it was listed | 0.4 s |
 
 **Tests.** `TestANodeThatOnlyClientsCannotReachIsOfferedToNobodyFromTwoSecondsOnUntilTheyCan` fails without the fix.
 `TestARollCallFindsSilenceOnlyIfSeveralClientsFallSilentTogetherAndNoneAnswers`, `TestSilentMachinesMoveNothingIfTheyMayHaveDied` and `TestNoNodeLeavesTheMapsWhenAllClientsMachinesVanish` have the conditions, and `TestTheKernelTellsAnIdleClientFromOneThatIsCutOff` the kernel.
