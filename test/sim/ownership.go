@@ -24,6 +24,7 @@ import (
 type ownership struct {
 	*laneLoop
 	epoch     format.Epoch
+	ownedFrom time.Duration
 	owner     *lane.Owner
 	decisions *roles.Ownership
 	ctx       context.Context
@@ -59,7 +60,7 @@ type ownership struct {
 
 // own serves the lane until the epoch ends.
 func (laneLoop *laneLoop) own(state *fold.State) {
-	t := &ownership{laneLoop: laneLoop, epoch: state.Next.Epoch, bodies: map[format.Position][]byte{}}
+	t := &ownership{laneLoop: laneLoop, ownedFrom: laneLoop.now, epoch: state.Next.Epoch, bodies: map[format.Position][]byte{}}
 	t.tracef("%v owns lane %d in epoch %d", t.node, t.lane, t.epoch)
 	t.owner = lane.NewOwner(state, t.scenario.limits, t.clock())
 	t.owner.Date = func() format.Date { return format.Date{Millis: t.index.Client.Time().UnixMilli()} }

@@ -281,6 +281,7 @@ var kindNames = []string{"", "Enlist", "Enlisted", "Commit", "Abort", "", "Close
 
 func (n *node) hear(m part.Message) {
 	n.tracef("%v hears %s of %+v, for %+v, in term %d; fenced: %v", n, kindNames[m.Kind], m.Part, m.Producer, m.Term, m.Fenced)
+	n.noteCommit(m)
 	if n.noteMessage(m); m.Kind == part.Commit || m.Kind == part.Abort {
 		n.ambushEnd()
 	}

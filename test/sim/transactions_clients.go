@@ -269,7 +269,7 @@ func (k *worker) begin() *txn {
 	ts, last := k.transactions, k.current
 	x := &txn{worker: k, epoch: k.epoch}
 	if in := k.job.input; in != nil && k.chance(oneOf(k.world, 0.9, 0.6)) {
-		if x.input = in; last != nil && last.input == in && last.fate == committed && last.ends > 0 {
+		if x.input = in; last != nil && last.input == in && last.fate == committed && (last.ends > 0 || last.outrun) {
 			x.from = last.to
 		} else if from, known := k.position(in); known {
 			x.from = from
@@ -313,7 +313,7 @@ func (k *worker) addWrite(x *txn, p format.Partition) {
 
 // transact runs one transaction, and reports whether the worker goes on.
 func (k *worker) transact() bool {
-	dawdles := k.lagging
+	dawdles, last := k.lagging, k.current
 	k.lagging = false
 	x, tasks := k.begin(), 0
 	if x == nil {
@@ -325,7 +325,7 @@ func (k *worker) transact() bool {
 		tasks++
 		k.spawn(func() {
 			switch restless := k.faulty && k.tainted && k.transactions.mix.restless; {
-			case restless && k.chance(0.15): // as if a zombie of an earlier build had answered a retry of the Add
+			case last != nil && last.outrun && last.changedHands(place), restless && k.chance(0.15): // as if a zombie of an earlier build had answered a retry of the Add
 				x.added, x.addedAtZombie, x.unswept = true, true, true
 				k.spawn(func() { k.add(x, place) })
 				k.wait(k.between(0, 3*k.scenario.latency.most))
@@ -533,11 +533,14 @@ func (k *worker) sendOffset(x *txn, p format.Partition, offset int64) bool {
 func (k *worker) end(x *txn) bool {
 	next, err := x.epoch, error(nil)
 	if k.ownEpochs || x.added {
-		next, err = askShard(&k.dialer, k.idShard(), forID, always, func(n *node, origin *deputy.Origin) func() (transaction.Epoch, error) {
+		next, err = askShard(&k.dialer, k.idShard(), forID, k.repeatsEnd(x), func(n *node, origin *deputy.Origin) func() (transaction.Epoch, error) {
 			return k.serveEnd(n, origin, x)
 		})
 	}
 	switch {
+	case x.outrun:
+		k.settle(x, committed, "a part has been told so")
+		return true
 	case errors.Is(err, kerr.InvalidTxnState) && (x.addedAtZombie || x.writesToDeleted()):
 		return k.init()
 	case err != nil:

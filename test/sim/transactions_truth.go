@@ -52,6 +52,9 @@ type txn struct {
 	// wish is what its EndTxn asks, and ends counts the successes of that.
 	wish fate
 	ends int
+	// toldAt is when a part first heard that it commits. outrun says that its worker has gone on without an answer.
+	toldAt time.Duration
+	outrun bool
 	// fate is as the first evidence has it.
 	fate     fate
 	evidence string
