@@ -24,3 +24,12 @@ A lane's last owner is spared both while it is in touch with all its peers, and 
 
 **The cost.** Reads stop 3 s into an outage of the store, or at owners after 10 s if no node is missing, where they went on from memory for up to 17 s. They were never promised then.
 A node that starts during such an outage, has the store, and reaches none of the others could still take a lane unheard. It would have to start, take over and delete within 5 s to break the promise. That was not tried.
+
+## Members on a slow store
+
+**How it showed.** An independent test slowed the store to 4.5 s, and two nodes of three failed 8% of their fetches. We suspected the bound on the catalog's age, wrongly. In virtual time, members refused from 3 s into the slowness until its first answer.
+
+**The cause.** A member counted its log's age from its owner's oldest undecided request, so the bound of 3 s stopped it while the owner served on.
+
+**The fix.** A put that is undecided has acknowledged no deletion. So a member goes by its owner's last echo, on the owner's own condition: it is in touch with all its peers, and has heard of no later epoch.
+Such members now serve for as long into an outage as their owner does. The test is `TestMembersGoOnServingEventsAsTheStoreBecomesSlow`.

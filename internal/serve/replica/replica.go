@@ -123,10 +123,16 @@ func HearsOfTakeovers(view *routing.View) bool {
 }
 
 // outdatedBy is for how long events may have been deleted that the log still has. It must be taken before the log is read.
+// An owner's late puts have deleted nothing yet, so its echo will do, unless another node could have taken the lane without a word.
 func (r *Replica) outdatedBy(now time.Duration) time.Duration {
+	view := r.set.shell.View()
 	r.mu.RLock()
 	defer r.mu.RUnlock()
-	return now - max(r.asOf, r.recentAt)
+	age := now - max(r.asOf, r.recentAt)
+	if age > DeletionAge && r.feed.epoch >= view.Lane(r.Lane).Epoch && HearsOfTakeovers(view) {
+		return min(age, now-r.feed.echoed)
+	}
+	return age
 }
 
 // isOwnAndLast reports whether the log ends with this node's own epoch, and nobody has had the lane since.
