@@ -2,11 +2,16 @@
 
 **Found by** reading the operator's manual.
 
-**How it shows.** With the newest checkpoint damaged, every takeover is refused and names it, though the older one and the segments after that are sound. No answer is wrong.
+**How it showed.** With the newest checkpoint damaged, every takeover was refused and named it, though the older one and the segments after that were sound. No answer was wrong.
 
-**Cause.** A follower falls back on the older checkpoint only if the store will not serve the newest.
+**Cause.** A follower fell back on the older checkpoint only if the store would not serve the newest.
 
-**Not tried yet.** Fall back on damage too. Rule 3 must then not count that checkpoint, or a follower that stops short of it would load the older one again for ever, and report nothing.
-That would not help with a part that both checkpoints share. Nor can a lane go on past a lost segment, whose header alone said which offsets and sequences it took.
+**That case is fixed.** A follower that finds the newest damaged twice, or lacking a part, folds from the older one until it has reached the damaged one's slot. If it cannot get that far it reports the damage, as before.
+So rule 3 is unchanged. Merely to load the older one would have had a follower that stops short load it again for ever, and report nothing.
 
-**Test.** `TestALaneWhoseNewestCheckpointIsDamagedIsTakenOverFromTheOlder`, which is expected to fail.
+**Cost.** Such a takeover reads the headers between the two checkpoints. Only `verify` is sure to name the damaged one, which the new owner soon replaces.
+
+**What is left.** That does not help with a part that both checkpoints share. Nor can a lane go on past a lost segment, whose header alone said which offsets and sequences it took, and what it deleted.
+
+**Tests.** `TestALaneWhoseNewestCheckpointIsDamagedIsTakenOverFromTheOlder`. `TestALargeCheckpointIsStoredInFragmentsAndDeletedWithThem` had pinned the refusal, and now asks for it once both checkpoints lack a fragment.
+`TestALaneThatHasLostASegmentStillServesTheEventsBeforeIt` is expected to fail.

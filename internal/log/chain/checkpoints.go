@@ -65,10 +65,10 @@ func loadNewest(ctx context.Context, client store.Client, lane format.LaneID, lo
 		case next.Epoch == format.NoEpoch:
 			return loader.Load(ctx, client, lane, Nowhere)
 		case failure != nil && next == tried:
-			return nil, failure
+			return loadAround(ctx, client, loader, lane, next, failure)
 		}
 		state, err := loadOrOther(ctx, client, loader, lane, next)
-		if !errors.Is(err, ErrCollected) {
+		if !errors.Is(err, format.ErrDamaged) {
 			return state, err
 		}
 		tried, failure = next, err
@@ -82,13 +82,35 @@ func loadOrOther(ctx context.Context, client store.Client, loader Loader, lane f
 	if !errors.Is(err, store.ErrGivenUp) {
 		return state, err
 	}
+	if state := loadOther(ctx, client, loader, lane, next); state != nil {
+		return state, nil
+	}
+	return loader.Load(ctx, client, lane, next)
+}
+
+// loadOther returns nil if it cannot.
+func loadOther(ctx context.Context, client store.Client, loader Loader, lane format.LaneID, except format.Position) Fold {
 	// Only the newest two have their segments. Newer ones may have come by now, and the one before be a zombie's.
 	newestTwo := newestCheckpointRequest(lane)
 	newestTwo.Limit = 2
-	if other, err := firstCheckpointIn(ctx, client, newestTwo, store.Do(ctx, client, newestTwo), lane, next); err == nil && other != Nowhere {
+	if other, err := firstCheckpointIn(ctx, client, newestTwo, store.Do(ctx, client, newestTwo), lane, except); err == nil && other != Nowhere {
 		if state, err := loader.Load(ctx, store.Impatient(client), lane, other); err == nil {
-			return state, nil
+			return state
 		}
 	}
-	return loader.Load(ctx, client, lane, next)
+	return nil
+}
+
+// loadAround folds from the other checkpoint to a damaged one, or beyond. Any less could lack what has been acknowledged.
+func loadAround(ctx context.Context, client store.Client, loader Loader, lane format.LaneID, damaged format.Position, damage error) (Fold, error) {
+	f := NewFollower(client, lane, loader)
+	if f.state = loadOther(ctx, client, loader, lane, damaged); f.state == nil {
+		return nil, damage
+	}
+	for from := f.next(); from.Before(damaged); from = f.next() {
+		if open, err := f.read(ctx, maxLead); err != nil || f.fold(open) != nil || f.next() == from {
+			return nil, damage
+		}
+	}
+	return f.state, nil
 }

@@ -173,6 +173,11 @@ func TestALargeCheckpointIsStoredInFragmentsAndDeletedWithThem(t *testing.T) {
 
 	last := fragments[len(fragments)-1].Key
 	s.must(s.bucket.Delete(t.Context(), []string{last}))
+	around := fold.NewFollower(s, 0)
+	if _, err := around.CatchUp(t.Context()); err != nil || !around.State().SameAs(owner.State()) {
+		t.Fatalf("the older checkpoint does not lead to the state: %v", err)
+	}
+	s.must(s.bucket.Delete(t.Context(), []string{fragments[0].Key}))
 	if _, err := fold.NewFollower(s, 0).CatchUp(t.Context()); !errors.Is(err, format.ErrDamaged) || !strings.Contains(err.Error(), last) {
 		t.Fatalf("got %v, want damage to %s", err, last)
 	}

@@ -154,11 +154,27 @@ func TestALaneWhoseNewestCheckpointIsDamagedIsTakenOverFromTheOlder(t *testing.T
 	}
 	newest := format.CheckpointKey(0, owner.State().Next)
 	s.must(s.bucket.Put(t.Context(), newest, [][]byte{[]byte("damaged")}))
+	last := format.SlotKey(0, format.Position{Slot: owner.State().Next.Slot - 1})
+	segment, err := s.bucket.Get(t.Context(), last, store.Range{})
+	s.must(err)
+	s.must(s.bucket.Delete(t.Context(), []string{last}))
+	s.wantNoTakeover(fold.NewFollower(s, 0))
+	s.must(s.bucket.Put(t.Context(), last, [][]byte{segment}))
+	s.wantEnd(s.successor(), 2)
+}
+
+func TestALaneThatHasLostASegmentStillServesTheEventsBeforeIt(t *testing.T) {
+	s := newStage(t)
+	owner := s.found()
+	owner.commit(0)
+	owner.checkpoint()
+	lost := format.SlotKey(0, owner.State().Next)
+	owner.commit(1)
+	owner.commit(2)
+	s.must(s.bucket.Delete(t.Context(), []string{lost}))
 	if _, err := s.tryTakeOver(fold.NewFollower(s, 0)); errors.Is(err, format.ErrDamaged) {
 		known.Shows(t, "lane-lost-for-good", "the takeover gives: %v", err)
 	}
-	s.must(s.bucket.Delete(t.Context(), []string{newest}))
-	s.wantEnd(s.successor(), 2)
 }
 
 func TestAnEpochOfWhichOnlySegmentsAreLeftIsNotOpenedAgain(t *testing.T) {
