@@ -58,6 +58,16 @@ var transactionMutants = []mutant{
 		with: "g.addPart(name, producer).enlisted = true",
 	},
 	{
+		name: "parts: add to an inherited part before it is enlisted again", file: "log/lane/parts.go",
+		text: " || p.inherited && !p.enlisted",
+		with: "",
+	},
+	{
+		name: "transactions, rule 5: add offsets to an inherited part", file: "coordinator/group/pending.go",
+		text: "p != nil && p.inherited && !p.enlisted",
+		with: "false",
+	},
+	{
 		name: "transactions, rule 6: forget an outcome once it is sent", file: "coordinator/transaction/parts.go",
 		text: "e.due = m.now + part.Retry",
 		with: "if e.due = m.now + part.Retry; e.outcome != undecided {\n\t\t\tdelete(t.parts, e.name)\n\t\t}",
@@ -160,18 +170,8 @@ var transactionMutants = []mutant{
 }
 
 // These do harm only if a producer goes on before its last transaction's markers are committed: because it gave up on
-// EndTxn, or an earlier build answered that. The simulator has no such producer.
+// EndTxn, or an earlier build answered that. The simulator's do so only once a place has changed hands.
 var earlyProducerMutants = []mutant{
-	{
-		name: "parts: add to an inherited part before it is enlisted again", file: "log/lane/parts.go",
-		text: " || p.inherited && !p.enlisted",
-		with: "",
-	},
-	{
-		name: "transactions, rule 5: add offsets to an inherited part", file: "coordinator/group/pending.go",
-		text: "p != nil && p.inherited && !p.enlisted",
-		with: "false",
-	},
 	{
 		name: "transactions, rule 7: add to the next transaction before the markers are committed", file: "coordinator/transaction/places.go",
 		text: "case !t.marked():",
