@@ -172,6 +172,7 @@ func (c *Checkpoint) tagged() []tagged {
 		taggedVersion(6, &c.Version),
 		taggedList(8, SplitReleases, &c.Moves.AlsoTo, (*Encoder).Lane, (*Decoder).Lane),
 		taggedParts(20, c.Partitions),
+		taggedGaps(23, c.Partitions),
 		taggedNeeds(29, &c.Needs),
 		taggedKeptRoots(30, c.History.Roots),
 	}

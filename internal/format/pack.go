@@ -256,6 +256,7 @@ type Trim struct {
 	// KeptFrom is the first offset that keeps its pack alive. It follows Start, in steps small
 	// enough that the owner can delete what each one frees.
 	KeptFrom int64
+	Gap      Gap
 }
 
 func (e *Encoder) Trim(t Trim) {

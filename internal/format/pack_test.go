@@ -53,7 +53,7 @@ func FuzzDecodePage(f *testing.F) {
 func TestRecordsAboutPacksSurviveEncoding(t *testing.T) {
 	notice := PackNotice{PackID{1, 2, 3}, []PackEntry{{Partition{1, 0}, sampleRefs[1]}, {Partition{1, 1}, sampleRefs[0]}}}
 	history := History{[]*KeptRoot{(&Root{Partition: Partition{1, 2}, KeptFrom: 5, Refs: sampleRefs}).Keep(1)}, PackID{1, 2, 4}}
-	trim := Trim{Partition{1, 2}, 9, 5}
+	trim := Trim{Partition: Partition{1, 2}, Start: 9, KeptFrom: 5}
 	var e Encoder
 	e.PackNotice(notice)
 	e.History(history)

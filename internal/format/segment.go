@@ -110,6 +110,8 @@ func (s *Segment) tagged() []tagged {
 		taggedBound(12, s.Upkeep.Release),
 		taggedRunParts(20, s.Runs),
 		taggedParts(22, moved),
+		taggedGaps(23, moved),
+		taggedTrimGaps(25, s.Upkeep.Trims),
 		taggedNeeds(29, &s.Needs),
 		taggedList(30, Compaction, &s.Upkeep.Bases, (*Encoder).baseNotice, (*Decoder).baseNotice),
 		taggedCopies(32, &s.Upkeep.Copies),

@@ -34,6 +34,9 @@ type Parts struct {
 	// Aborts are all those whose markers are at AbortsFrom or later, in that order. The others are only in packs.
 	Aborts     []Abort
 	AbortsFrom int64
+	// MarkedTo is the offset after the last marker. It and Gap are hints.
+	MarkedTo int64
+	Gap      Gap
 }
 
 // keptAborts is how many stay in a partition's state once they are packed, so that a reader who is a little behind needs no pack.
@@ -78,7 +81,7 @@ func (p Parts) After(run *Run) (Parts, error) {
 		if !markers[0].Commit {
 			p.Aborts = append(p.Aborts, Abort{producer, p.Open[i].First, offset})
 		}
-		p.Open, markers = slices.Delete(p.Open, i, i+1), markers[1:]
+		p.Open, p.MarkedTo, markers = slices.Delete(p.Open, i, i+1), offset+1, markers[1:]
 	}
 	if len(p.Open) == 0 {
 		p.Open = nil
@@ -208,7 +211,7 @@ func taggedParts(tag uint64, partitions []*PartitionState) tagged {
 			e.Uint(uint64(p.AbortsFrom))
 		},
 		func(d *Decoder, i int) {
-			partitions[i].Parts = Parts{DecodeList(d, (*Decoder).openPart), d.aborts(), d.Uint62()}
+			partitions[i].Parts = Parts{Open: DecodeList(d, (*Decoder).openPart), Aborts: d.aborts(), AbortsFrom: d.Uint62()}
 		})
 }
 

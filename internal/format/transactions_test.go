@@ -9,7 +9,7 @@ import (
 func TestPartsAndAbortsAreReadAsWrittenAndNeedTheSecondVersion(t *testing.T) {
 	open := []OpenPart{{LeaderEpoch: 1, First: 2, Producer: 1 << 50, Epoch: 3, ID: "ledger"}}
 	aborts := []Abort{{Producer: 7, First: 0, Marker: 4}, {Producer: 8, First: 1, Marker: 5}}
-	states := []*PartitionState{{}, {Partition: Partition{1, 1}, Parts: Parts{open, aborts, 3}}}
+	states := []*PartitionState{{}, {Partition: Partition{1, 1}, Parts: Parts{Open: open, Aborts: aborts, AbortsFrom: 3}}}
 	section := Ref{Level: SectionLevel, Merges: 3, Length: 1, End: 6, AbortReach: 6}
 	for _, s := range []sample{
 		sampleOf(&Segment{Runs: []Run{{}, {Opened: open, Markers: []Marker{{7, 3, true}}}}}, (*Segment).Head, DecodeSegment),

@@ -1,16 +1,34 @@
-# A commit at a deleted marker is out of range (open)
+# A commit at a deleted marker was out of range
 
 **Found by** an independent test of the fix for [close-skips](close-skips.md), with confluent-kafka 2.17 and its defaults.
 
-**How it shows.** A member read a transaction's five events, and closed before its next commit was due. The marker was still held, so it committed 5 where the end was 6.
+**How it showed.** A member read a transaction's five events, and closed before its next commit was due. The marker was still held, so it committed 5 where the end was 6.
 The events then expired, or were deleted, and five new ones came. The group's fetch at 5 was out of range, and it went to the end: 6 runs of 6, and none of 9 before that fix.
+A later test showed the same of a running member whose node restarted.
 
-**The cause.** A node does not know that the offsets just before a partition's start had no events. Every client that commits by events has always been open to this, on Kafka too.
+**The cause.** A node did not know that the offsets just before a partition's start had no events. Every client that commits by events was open to this, as it is on Kafka.
 
-| fix | |
+## The fix
+
+Each trim records its *gap*: how many offsets before the new start had only markers, and how many had only markers and aborted events. Retention and DeleteRecords read back from the new start to find that.
+A fetch from within the gap of its isolation level gets one marker, at the offset before the start. An empty reply would have left a reader of an empty partition short of the end for good.
+
+| considered | why not |
 |---|---|
 | Store such a commit as the offset after the marker. | OffsetFetch would give another offset than was committed. |
 | Serve any fetch that is one short of the start. | A reader that has lost an event would not be told. |
-| Keep, with the start, the end of the last event before it. | That is right, and left to try. Trimming and expiry would have to read it from the packs, and checkpoints store it. |
+| Fold the last few runs of markers from the segments' headers, and read nothing. | Any number of transactions may come before the old ones expire. |
+| List the markers in packs' heads. | That saves gets, but needs a second way for DeleteRecords and for the packs that exist. |
 
-None was built. **The test,** `TestAReaderThatHasMissedNoEventIsNotOutOfRange`, is expected to fail.
+**The tests.** `TestAReaderThatHasMissedNoEventIsNotOutOfRange` tries every offset and start at both levels, in segments and in packs, and after all nodes have restarted.
+`TestAConsumerSkipsNothingOnceAllThatItHasReadHasExpired` has retention. The simulator checks that a reader which is served from before the start misses no event.
+
+## The cost
+
+A trim of a partition that has had transactions first reads one chunk, of about 256 KiB at most, and more if that has only aborted events. Neighbours share their gets. Other partitions read nothing.
+Each partition's state takes 24 more bytes of memory. The fields are hints, which 5b3c11be skips.
+
+## Where it does as Kafka does
+
+The reader is told that it is out of range if the gap is not known: an earlier build made the trim, or wrote the checkpoint or the move since the partition's last marker; the deleted events could not be read; or the reader is over 32 chunks of aborted events back.
+A client that compares its commit with ListOffsets, and resets by itself, asks no node about the gap.

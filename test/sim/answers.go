@@ -112,7 +112,7 @@ func (t *ownership) fetchNearTheEdge(p format.Partition) {
 	if !t.count(outOfRangeConfirmed, r.Err == lane.ErrOutOfRange) && !t.count(outOfRangeWithdrawn, r.Err == nil) {
 		return
 	}
-	if q.judgeBounds(r.Start, r.End); (r.Err == nil) != (r.Start <= offset && offset <= r.End) {
+	if q.judgeBounds(r.Start, r.End); t.misjudgesRange(r) {
 		t.failf("wrong range: %v holds offsets %d to %d of %v, and answers %v for %d", t.node, r.Start, r.End, p, r.Err, offset)
 	}
 }
@@ -177,7 +177,7 @@ func (t *ownership) deleteRecords(p format.Partition, sentAt time.Duration) {
 	}
 	q, within := t.question(p, ""), held.end-t.Int64N(held.end-held.start)
 	d := &lane.Deletion{Partition: p, Before: oneOf(t.world, within, within, within, within, lane.AllEvents, held.end+2)}
-	lane.DeleteRecords(pause.With(t.ctx, t.permit(sentAt)), &deleter{ownership: t, log: q.log, before: d.Before, sentAt: sentAt}, []*lane.Deletion{d})
+	lane.DeleteRecords(pause.With(t.ctx, t.permit(sentAt)), &deleter{ownership: t, log: q.log, before: d.Before, sentAt: sentAt}, stored{t.node, t}, []*lane.Deletion{d})
 	t.tracef("%v deletes %v before %d, and starts at %d: %v", t.node, p, d.Before, d.Start, d.Err)
 	if t.count(deletionRefused, d.Err == lane.ErrOutOfRange) && d.Before <= q.end {
 		t.failf("stale answer: %v cannot delete %v before %d, after others said that it ends at %d", t.node, p, d.Before, q.end)
@@ -219,6 +219,10 @@ type stored struct {
 }
 
 func (s stored) Search(ctx context.Context, searches []archive.Search) { s.index.Search(ctx, searches) }
+
+func (s stored) FindGaps(ctx context.Context, searches []archive.GapSearch) error {
+	return s.index.FindGaps(ctx, store.Live, searches)
+}
 
 func (s stored) Body(ctx context.Context, load fold.Load) ([]byte, error) {
 	id, class := load.Segment, load.Class

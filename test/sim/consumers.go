@@ -138,7 +138,7 @@ func (n *node) judgeRange(id format.LaneID, r *lane.Read) {
 	if n.replicas.Confirmed(background, id).JudgeRanges([]*lane.Read{r}); r.Err != nil && r.Err != lane.ErrOutOfRange {
 		return
 	}
-	if q.judgeBounds(r.Start, r.End); (r.Err == nil) != (r.Start <= r.Offset && r.Offset <= r.End) {
+	if q.judgeBounds(r.Start, r.End); n.misjudgesRange(r) {
 		n.failf("wrong range: %v's replica holds offsets %d to %d of %v, and answers %v for %d", n, r.Start, r.End, r.Partition, r.Err, r.Offset)
 	}
 }

@@ -145,10 +145,12 @@ func (n *node) judgeRead(r *lane.Read) (next int64) {
 	if next = r.Offset; r.Err != nil {
 		return next
 	}
-	if n.truth.told(r.Partition, r.Start, r.End); r.Offset < r.Start || r.Offset > r.End {
+	if n.truth.told(r.Partition, r.Start, r.End); !n.inRange(r) {
 		n.failf("wrong range: %v holds offsets %d to %d of %v, and serves %d", n, r.Start, r.End, r.Partition, r.Offset)
 	}
-	if r.Committed {
+	if r.Offset < r.Start {
+		return n.judgeCrossing(r)
+	} else if r.Committed {
 		return n.judgeCommitted(r)
 	}
 	for _, data := range r.Batches {

@@ -8,7 +8,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/twmb/franz-go/pkg/kadm"
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kgo"
 	"github.com/twmb/franz-go/pkg/kmsg"
@@ -22,9 +21,10 @@ import (
 // A scriptedReader fetches a partition that has events at 0 and 4, aborted ones at 2 and 6, and a marker after each.
 type scriptedReader struct {
 	virtual.Client
-	t        *testing.T
-	cluster  *virtual.Cluster
-	maxBytes int32
+	t           *testing.T
+	cluster     *virtual.Cluster
+	maxBytes    int32
+	uncommitted bool
 }
 
 func startReader(t *testing.T, c *virtual.Cluster, greeting, fetch int16, options ...kgo.Opt) *scriptedReader {
@@ -38,7 +38,7 @@ func startReader(t *testing.T, c *virtual.Cluster, greeting, fetch int16, option
 	versions.SetMaxKeyVersion(kmsg.ApiVersions.Int16(), greeting)
 	versions.SetMaxKeyVersion(kmsg.Fetch.Int16(), fetch)
 	time.Sleep(time.Second)
-	return &scriptedReader{c.Client(append(options, kgo.MaxVersions(versions))...), t, c, 1 << 20}
+	return &scriptedReader{c.Client(append(options, kgo.MaxVersions(versions))...), t, c, 1 << 20, false}
 }
 
 func startLibrdkafka(t *testing.T, c *virtual.Cluster, options ...kgo.Opt) *scriptedReader {
@@ -50,6 +50,9 @@ func (r *scriptedReader) ask(offsets ...int64) (reply kmsg.FetchResponseTopicPar
 	r.cluster.Await("a fetch", func() bool {
 		req, wanted := kmsg.NewPtrFetchRequest(), kmsg.NewFetchRequestTopicPartition()
 		req.IsolationLevel, req.MinBytes, req.MaxWaitMillis, req.Topics = 1, 1, 500, []kmsg.FetchRequestTopic{{Topic: "payments"}}
+		if r.uncommitted {
+			req.IsolationLevel = 0
+		}
 		for _, offset := range offsets {
 			wanted.FetchOffset, wanted.PartitionMaxBytes = offset, r.maxBytes
 			req.Topics[0].Partitions = append(req.Topics[0].Partitions, wanted)
@@ -158,23 +161,6 @@ func TestAFetchOfLibrdkafkasMayNameAPartitionSeveralTimes(t *testing.T) {
 		for _, offsets := range [][]int64{{5, 5}, {0, 7, 8}, {5, 0, 5}, {7, 1, 5, 8}, {0, 7, 8}} {
 			r.ask(offsets...)
 			r.want(0, 10*time.Second, 8, 0, 4, 7)
-		}
-	})
-}
-
-// That is the commit of a member that was closed while the marker was held, and of any client that commits by events.
-func TestAReaderThatHasMissedNoEventIsNotOutOfRange(t *testing.T) {
-	virtual.Run(t, func(t *testing.T, c *virtual.Cluster) {
-		r, admin := startLibrdkafka(t, c), c.Client().Admin()
-		c.Await("the deletion", func() bool {
-			deleted, err := admin.DeleteRecords(t.Context(), kadm.Offsets{"payments": {0: {Topic: "payments", At: 8}}})
-			return err == nil && deleted.Error() == nil
-		})
-		time.Sleep(5 * time.Second)
-		if err := kerr.ErrorForCode(r.ask(7).ErrorCode); err == kerr.OffsetOutOfRange {
-			known.Shows(t, "commit-at-a-deleted-marker", "a fetch at the marker gets %v", err)
-		} else if err != nil {
-			t.Fatal(err)
 		}
 	})
 }

@@ -7,6 +7,7 @@ import (
 
 	"driftlog/internal/batch"
 	"driftlog/internal/format"
+	"driftlog/internal/log/archive"
 	"driftlog/internal/log/lane"
 )
 
@@ -77,13 +78,12 @@ func (f *Fetch) Skip(r *lane.Read, s *Skip, now instant) (_ *Skip, again bool) {
 	}
 	if r.Bytes == 0 {
 		if f.Gets(HeldMarkers) && s.reachesEnd(r) && s.mayEnd(f.InNoGroup, now) {
-			marker := batch.Marker(0, 0, true, -1) // the client heeds only its offset, and the stored one may have expired
-			marker.Place(s.to-1, NoLeaderEpoch)
+			marker := lane.MarkerAt(s.to - 1) // the stored one may have expired
 			r.Batches, r.Bytes = append(r.Batches, marker), len(marker)
 		}
 		return s, false
 	}
-	for _, hidden := range hiddenIn(r) {
+	for _, hidden := range archive.Hidden(r.Batches, r.Aborts) {
 		if !hidden {
 			return s, false
 		}
@@ -180,33 +180,10 @@ func (f *Fetch) NoteCommits(p format.Partition, groups iter.Seq2[int64, int64], 
 	s.mark, s.movedAt = marks, s.still.since
 }
 
-// hiddenIn yields a read's batches, and whether each is a marker or aborted.
-func hiddenIn(r *lane.Read) iter.Seq2[batch.Batch, bool] {
-	return func(yield func(batch.Batch, bool) bool) {
-		aborts := map[int64][]format.Abort{}
-		for _, abort := range r.Aborts {
-			aborts[abort.Producer] = append(aborts[abort.Producer], abort)
-		}
-		for _, data := range r.Batches {
-			for b := batch.First(data); b != nil; b = batch.First(data) {
-				data = data[len(b):]
-				own := aborts[b.ProducerID()]
-				for len(own) > 0 && own[0].Marker < b.BaseOffset() {
-					own = own[1:]
-					aborts[b.ProducerID()] = own
-				}
-				if !yield(b, b.Control() || b.Transactional() && len(own) > 0 && own[0].First <= b.BaseOffset()) {
-					return
-				}
-			}
-		}
-	}
-}
-
 // keepEvents takes markers and aborted batches out of a read. If nothing would be left, it leaves the read alone and reports false.
 func keepEvents(r *lane.Read) bool {
 	var kept, all int
-	for _, hidden := range hiddenIn(r) {
+	for _, hidden := range archive.Hidden(r.Batches, r.Aborts) {
 		if all++; !hidden {
 			kept++
 		}
@@ -216,7 +193,7 @@ func keepEvents(r *lane.Read) bool {
 	}
 	if kept < all {
 		pieces, bytes := make([][]byte, 0, kept), 0
-		for b, hidden := range hiddenIn(r) {
+		for b, hidden := range archive.Hidden(r.Batches, r.Aborts) {
 			if !hidden {
 				pieces, bytes = append(pieces, b), bytes+len(b)
 			}

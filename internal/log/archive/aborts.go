@@ -2,8 +2,10 @@ package archive
 
 import (
 	"context"
+	"iter"
 	"math"
 
+	"driftlog/internal/batch"
 	"driftlog/internal/format"
 	"driftlog/internal/store"
 )
@@ -107,4 +109,27 @@ func ReachOf(aborts []format.Abort, end int64) int64 {
 		first = min(first, abort.First)
 	}
 	return max(0, end-first)
+}
+
+// Hidden yields batches, and whether each is a marker or is in one of the aborts, which are in the order of their markers.
+func Hidden(batches [][]byte, all []format.Abort) iter.Seq2[batch.Batch, bool] {
+	return func(yield func(batch.Batch, bool) bool) {
+		aborts := map[int64][]format.Abort{}
+		for _, abort := range all {
+			aborts[abort.Producer] = append(aborts[abort.Producer], abort)
+		}
+		for _, data := range batches {
+			for b := batch.First(data); b != nil; b = batch.First(data) {
+				data = data[len(b):]
+				own := aborts[b.ProducerID()]
+				for len(own) > 0 && own[0].Marker < b.BaseOffset() {
+					own = own[1:]
+					aborts[b.ProducerID()] = own
+				}
+				if !yield(b, b.Control() || b.Transactional() && len(own) > 0 && own[0].First <= b.BaseOffset()) {
+					return
+				}
+			}
+		}
+	}
 }

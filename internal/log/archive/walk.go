@@ -20,6 +20,14 @@ const (
 // decodedBytes is about the memory of a page or a head that is stored in so many bytes.
 func decodedBytes(stored int64) int64 { return entryBytes + 6*stored }
 
+// loadedBytes is about the memory of what a ref points at.
+func loadedBytes(ref format.Ref) int64 {
+	if ref.Level == format.ChunkLevel {
+		return entryBytes + ref.Length
+	}
+	return decodedBytes(ref.Length)
+}
+
 // A walk goes through indexes as far as it can without waiting, and notes the pieces that it
 // lacked. Its driver loads those together and walks again. So one piece of code serves the
 // Reader, which must not block, and procedures, which may not start goroutines; and walking a
@@ -50,7 +58,7 @@ func (w *walk) open(ref format.Ref) *piece {
 	}
 	if w.loaded != nil {
 		if w.loaded[placeOf(ref)] = p; !counted {
-			w.bytes += decodedBytes(ref.Length)
+			w.bytes += loadedBytes(ref)
 		}
 	}
 	switch {
@@ -217,7 +225,7 @@ func spanOf(refs []format.Ref) format.Ref {
 	return span
 }
 
-// spansOf has the refs for each get. Partitions that are written together have their pages side by side, so many pages take few gets.
+// spansOf has the refs for each get. Partitions that are written together have their pages side by side, and their small chunks, so many take few gets.
 func spansOf(wanted []format.Ref) (spans [][]format.Ref) {
 	const maxGapBytes = 4 << 10
 	if len(wanted) <= few {
@@ -225,7 +233,7 @@ func spansOf(wanted []format.Ref) (spans [][]format.Ref) {
 	}
 	slices.SortFunc(wanted, func(a, b format.Ref) int { return cmp.Or(a.Pack.Compare(b.Pack), cmp.Compare(a.At, b.At)) })
 	for i, ref := range wanted {
-		if last := wanted[max(i-1, 0)]; i > 0 && min(last.Level, ref.Level) > format.SectionLevel && last.Pack == ref.Pack && ref.At-last.At-last.Length <= maxGapBytes {
+		if last := wanted[max(i-1, 0)]; i > 0 && last.Level != format.SectionLevel && ref.Level != format.SectionLevel && last.Pack == ref.Pack && ref.At-last.At-last.Length <= maxGapBytes {
 			spans[len(spans)-1] = append(spans[len(spans)-1], ref)
 		} else {
 			spans = append(spans, []format.Ref{ref})

@@ -59,10 +59,11 @@ func (s *State) checkpoint() *format.Checkpoint {
 	return c
 }
 
-// SameAs compares all but the producers, which a checkpoint copies at later moments, and the needs, which an earlier build leaves out.
+// SameAs compares all but the producers, which a checkpoint copies at later moments, and the needs and gaps, which an earlier build leaves out.
 func (s *State) SameAs(other *State) bool {
 	ours, theirs := s.checkpoint(), other.checkpoint()
-	ours.Needs, theirs.Needs = nil, nil
+	ours.DropHints()
+	theirs.DropHints()
 	return bytes.Equal(ours.Encode(), theirs.Encode())
 }
 

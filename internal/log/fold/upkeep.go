@@ -50,7 +50,7 @@ func (s *State) applyUpkeep(u format.Upkeep) error {
 		if trim.Start > p.End {
 			return format.Damaged("trims partition %v to %d, past its end at %d", trim.Partition, trim.Start, p.End)
 		}
-		p.Start = max(p.Start, trim.Start)
+		p.MoveStart(trim)
 		s.dropRuns(p, p.Start)
 		s.history.Free(trim.Partition, trim.KeptFrom)
 	}

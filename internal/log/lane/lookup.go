@@ -43,11 +43,8 @@ func ConfirmOutOfRange(ctx context.Context, host Host, reads []*Read) {
 func (find Finder) JudgeRanges(reads []*Read) {
 	for _, r := range reads {
 		p, err := find(r.Partition, r.LeaderEpoch)
-		if r.Err = err; err != nil {
-			continue
-		}
-		if r.SetRange(&p.PartitionState); r.Offset < p.Start || r.Offset > p.End {
-			r.Err = ErrOutOfRange
+		if r.Err = err; err == nil {
+			r.JudgeRange(&p.PartitionState)
 		}
 	}
 }
@@ -99,7 +96,7 @@ func (find Finder) LookBack(q *Lookup) bool {
 
 // DeleteRecords moves partitions' starts forward, and returns once that is committed. However long the store takes,
 // it removes no event that reaches the owner after the call.
-func DeleteRecords(ctx context.Context, host Host, deletions []*Deletion) {
+func DeleteRecords(ctx context.Context, host Host, stored Stored, deletions []*Deletion) {
 	given := make([]int64, len(deletions))
 	failure := host.Await(ctx, func(o *Owner, done func(error)) {
 		for i, d := range deletions {
@@ -107,7 +104,6 @@ func DeleteRecords(ctx context.Context, host Host, deletions []*Deletion) {
 		}
 		o.Confirm(done)
 	})
-	failure = cmp.Or(failure, ctx.Err()) // its time may have run out at the same moment
 	var upkeep format.Upkeep
 	for i, d := range deletions {
 		p, err := host.Sight(d.Partition, AnyLeaderEpoch)
@@ -119,6 +115,10 @@ func DeleteRecords(ctx context.Context, host Host, deletions []*Deletion) {
 		if d.Err == nil && d.Start > p.Start {
 			upkeep.Trims = append(upkeep.Trims, format.Trim{Partition: d.Partition, Start: d.Start})
 		}
+	}
+	if failure == nil {
+		findGaps(ctx, host.Sight, stored, upkeep.Trims)
+		failure = ctx.Err()
 	}
 	// The trims are offsets by now, so after a later pause they take no event that is not there yet.
 	failure = cmp.Or(failure, pause.PermitOf(ctx).Check())

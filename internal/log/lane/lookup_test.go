@@ -20,6 +20,10 @@ func (a asked) Await(_ context.Context, event func(*Owner, func(error))) error {
 	return a.await(func(done func(error)) { event(a.Owner, done) })
 }
 
+func (a asked) FindGaps(ctx context.Context, searches []archive.GapSearch) error {
+	return a.host(nil).Index.FindGaps(ctx, store.Live, searches)
+}
+
 func (a asked) Search(ctx context.Context, searches []archive.Search) {
 	a.host(nil).Index.Search(ctx, searches)
 }
@@ -42,7 +46,7 @@ func (a *actor) lookUp(question Question, argument int64) *Lookup {
 
 func (a *actor) deleteBefore(offset int64) *Deletion {
 	d := &Deletion{Partition: payments, Before: offset}
-	DeleteRecords(a.stage.Context(), asked{a}, []*Deletion{d})
+	DeleteRecords(a.stage.Context(), asked{a}, nil, []*Deletion{d})
 	return d
 }
 
@@ -108,7 +112,7 @@ func TestADeletionThatAPauseOvertakesDeletesNothing(t *testing.T) {
 	owner.commit(0)
 	ctx := pause.With(s.Context(), pause.NewWatch(func() time.Time { return now }).Permit(now))
 	d := &Deletion{Partition: payments, Before: AllEvents}
-	if DeleteRecords(ctx, drowsy{asked{owner}, &now}, []*Deletion{d}); d.Err != pause.ErrOld || owner.State().Partition(payments).Start != 0 {
+	if DeleteRecords(ctx, drowsy{asked{owner}, &now}, nil, []*Deletion{d}); d.Err != pause.ErrOld || owner.State().Partition(payments).Start != 0 {
 		t.Errorf("it gave %v, and the partition starts at %d", d.Err, owner.State().Partition(payments).Start)
 	}
 }
@@ -129,7 +133,7 @@ func TestADeletionSparesAnEventThatComesWhileItWaitsForTheStore(t *testing.T) {
 	owner := s.found()
 	owner.commit(0)
 	d := &Deletion{Partition: payments, Before: AllEvents}
-	if DeleteRecords(s.Context(), overtaken{asked{owner}}, []*Deletion{d}); d.Err != nil || owner.State().Partition(payments).Start != 1 {
+	if DeleteRecords(s.Context(), overtaken{asked{owner}}, nil, []*Deletion{d}); d.Err != nil || owner.State().Partition(payments).Start != 1 {
 		t.Errorf("it gave %v, and the partition starts at %d", d.Err, owner.State().Partition(payments).Start)
 	}
 }

@@ -39,10 +39,7 @@ func (l *Log) read(memory Memory, r *Read, recent *recentBodies, maxBytes int, a
 	if r.Err = err; err != nil {
 		return
 	}
-	if r.SetRange(p); r.Offset < p.Start || r.Offset > p.End {
-		r.Err = ErrOutOfRange
-	}
-	if r.Err != nil || r.Offset >= r.Limit() {
+	if r.JudgeRange(p); r.Err != nil || r.Offset >= r.Limit() || r.crossesGap(maxBytes, atLeastOne) {
 		return
 	}
 	if r.Committed && len(p.Parts.Aborts) > 0 {
@@ -59,6 +56,9 @@ func (l *Log) read(memory Memory, r *Read, recent *recentBodies, maxBytes int, a
 
 // ReadSighted is [Log.Read] for an offset that a partition has, wherever it was found.
 func ReadSighted(memory Memory, r *Read, p *fold.Sighting, maxBytes int, atLeastOne bool) {
+	if r.crossesGap(maxBytes, atLeastOne) {
+		return
+	}
 	if r.Committed && len(p.Parts.Aborts) > 0 {
 		defer r.addAborts(p.Parts)
 	}

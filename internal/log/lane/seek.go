@@ -19,6 +19,8 @@ const maxSeekAttempts = 3
 type Stored interface {
 	// Search is [archive.Index.Search].
 	Search(context.Context, []archive.Search)
+	// FindGaps is [archive.Index.FindGaps].
+	FindGaps(context.Context, []archive.GapSearch) error
 	// Body returns a segment's body, from memory or from the store.
 	Body(context.Context, fold.Load) ([]byte, error)
 	// SideBySide calls do for each i below count, in any order or at once, and waits for all.

@@ -11,6 +11,7 @@ import (
 	"driftlog/internal/log/archive"
 	"driftlog/internal/log/fold"
 	"driftlog/internal/log/lane"
+	"driftlog/internal/store"
 )
 
 // readsPerLock bounds how long a fetch of many partitions keeps appends waiting.
@@ -83,7 +84,7 @@ func (l *Lane) Lookup(ctx context.Context, lookups []*lane.Lookup) {
 
 // DeleteRecords is [lane.DeleteRecords].
 func (l *Lane) DeleteRecords(ctx context.Context, deletions []*lane.Deletion) {
-	lane.DeleteRecords(ctx, (*host)(l), deletions)
+	lane.DeleteRecords(ctx, (*host)(l), stored{&l.config}, deletions)
 }
 
 // DescribeProducers is [lane.Log.DescribeProducers] for each, after one confirmation for all.
@@ -153,6 +154,10 @@ func (c *Config) Stored() lane.Stored { return stored{c} }
 
 func (s stored) Search(ctx context.Context, searches []archive.Search) {
 	s.config.Cold.Index().Search(ctx, searches)
+}
+
+func (s stored) FindGaps(ctx context.Context, searches []archive.GapSearch) error {
+	return s.config.Cold.Index().FindGaps(ctx, store.Live, searches)
 }
 
 func (s stored) Body(ctx context.Context, load fold.Load) ([]byte, error) {

@@ -150,8 +150,8 @@ func (s *Set) ReadTraced(read *lane.Read, from format.LaneID, maxBytes int, atLe
 		p, found = fold.Trace(from, read.Offset, trail)
 	}
 	read.Reset()
-	switch read.SetRange(&p.PartitionState); {
-	case !found || read.Offset < p.Start || read.Offset > p.End:
+	switch read.JudgeRange(&p.PartitionState); {
+	case !found || read.Err != nil:
 		read.Err = lane.ErrOutOfRange
 	case read.Offset < read.Limit():
 		if lane.ReadSighted(s.memory, read, &p, min(maxBytes, read.MaxBytes), atLeastOne); read.Err != nil {

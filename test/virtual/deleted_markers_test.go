@@ -1,0 +1,91 @@
+//go:build synctests
+
+package virtual_test
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/twmb/franz-go/pkg/kadm"
+	"github.com/twmb/franz-go/pkg/kerr"
+	"github.com/twmb/franz-go/pkg/kgo"
+
+	"driftlog/test/virtual"
+)
+
+func (r *scriptedReader) deleteBefore(offset int64) {
+	r.cluster.Await("the deletion", func() bool {
+		deleted, err := r.Admin().DeleteRecords(r.t.Context(), kadm.Offsets{"payments": {0: {Topic: "payments", At: offset}}})
+		return err == nil && deleted.Error() == nil
+	})
+	time.Sleep(5 * time.Second)
+}
+
+// wantRange tries each offset before the start, at both isolation levels.
+func (r *scriptedReader) wantRange(committedFrom, uncommittedFrom, start int64) {
+	r.t.Helper()
+	for level, from := range []int64{uncommittedFrom, committedFrom} {
+		r.uncommitted = level == 0
+		for offset := range start {
+			if offset >= from {
+				r.want(offset, 5*time.Second, 8, start-1)
+			} else if err := kerr.ErrorForCode(r.ask(offset).ErrorCode); err != kerr.OffsetOutOfRange {
+				r.t.Fatalf("at level %d, a reader that has missed an event from %d on gets %v", level, offset, err)
+			}
+		}
+	}
+}
+
+// That is the commit of a member that was closed while the marker was held, and of any client that commits by events.
+func TestAReaderThatHasMissedNoEventIsNotOutOfRange(t *testing.T) {
+	committedFrom, uncommittedFrom := []int64{0, 1, 1, 1, 1, 5, 5, 5, 5}, []int64{0, 1, 1, 3, 3, 5, 5, 7, 7}
+	for _, starts := range [][]int64{{8}, {4, 7}, {1, 2, 3, 4, 5, 6, 7, 8}} {
+		for _, idle := range []time.Duration{0, 5 * time.Minute} { // after which it is packed
+			t.Run(fmt.Sprint(starts, idle), func(t *testing.T) {
+				virtual.Run(t, func(t *testing.T, c *virtual.Cluster) {
+					r, start := startReader(t, c, 3, 11), int64(0)
+					time.Sleep(idle)
+					for _, start = range starts {
+						r.deleteBefore(start)
+						r.wantRange(committedFrom[start], uncommittedFrom[start], start)
+					}
+					time.Sleep(idle)
+					faults["kill-all"](c, nil)
+					time.Sleep(10 * time.Second)
+					r.wantRange(committedFrom[start], uncommittedFrom[start], start)
+				})
+			})
+		}
+	}
+}
+
+func TestAConsumerSkipsNothingOnceAllThatItHasReadHasExpired(t *testing.T) {
+	for _, software := range []string{"kgo", "librdkafka"} {
+		t.Run(software, func(t *testing.T) {
+			virtual.Run(t, func(t *testing.T, c *virtual.Cluster) {
+				admin, producer := startReader(t, c, 3, 11).Admin(), c.Client(kgo.TransactionalID("later"), kgo.RecordPartitioner(kgo.ManualPartitioner()))
+				if _, err := admin.AlterTopicConfigs(t.Context(), []kadm.AlterConfig{{Name: "retention.ms", Value: new("600000")}}, "payments"); err != nil {
+					t.Fatal(err)
+				}
+				time.Sleep(8 * time.Minute)
+				for range 3 {
+					if err := errors.Join(producer.BeginTransaction(), producer.ProduceSync(t.Context(), &kgo.Record{Topic: "payments"}).FirstErr(),
+						producer.EndTransaction(t.Context(), kgo.TryCommit)); err != nil {
+						t.Fatal(err)
+					}
+				}
+				time.Sleep(5 * time.Minute)
+				if starts, err := admin.ListStartOffsets(t.Context(), "payments"); err != nil || starts["payments"][0].Offset != 8 {
+					t.Fatalf("the partition starts at %v: %v", starts["payments"][0], err)
+				}
+				consumer := c.Client(kgo.SoftwareNameAndVersion(software, "2.16.1"), kgo.FetchIsolationLevel(kgo.ReadCommitted()), kgo.ConsumeResetOffset(kgo.NoResetOffset()),
+					kgo.ConsumePartitions(map[string]map[int32]kgo.Offset{"payments": {0: kgo.NewOffset().At(5)}}))
+				if fetches := consumer.PollFetches(t.Context()); fetches.Err() != nil || fetches.Records()[0].Offset != 8 {
+					t.Errorf("it gets %d events and %v, want those from 8 on", fetches.NumRecords(), fetches.Err())
+				}
+			})
+		})
+	}
+}
