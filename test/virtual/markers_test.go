@@ -103,11 +103,13 @@ func startMember(t *testing.T, c *virtual.Cluster, topic string) *scriptedReader
 	return r
 }
 
-func (r *scriptedReader) commit(offset int64) {
+func (r *scriptedReader) commit(offset int64) { r.commitIn(0, offset) }
+
+func (r *scriptedReader) commitIn(partition int32, offset int64) {
 	r.cluster.Await("a commit", func() bool {
 		req := kmsg.NewPtrOffsetCommitRequest()
 		req.MemberID, req.Generation = r.GroupMetadata()
-		req.Group, req.Topics = "readers", []kmsg.OffsetCommitRequestTopic{{Topic: "payments", Partitions: []kmsg.OffsetCommitRequestTopicPartition{{Offset: offset, LeaderEpoch: -1}}}}
+		req.Group, req.Topics = "readers", []kmsg.OffsetCommitRequestTopic{{Topic: "payments", Partitions: []kmsg.OffsetCommitRequestTopicPartition{{Partition: partition, Offset: offset, LeaderEpoch: -1}}}}
 		resp, err := req.RequestWith(r.t.Context(), r)
 		return err == nil && resp.Topics[0].Partitions[0].ErrorCode == 0
 	})
@@ -125,6 +127,53 @@ func TestLibrdkafkaGetsTheLastMarkerOnlyOnceItHasCommittedEveryEvent(t *testing.
 		r.commit(5)
 		r.want(5, 5*time.Second, 8, 7)
 		r.want(8, time.Second, 8)
+	})
+}
+
+func TestLibrdkafkaThatGoesBackGetsNoMarkerForItsOldCommit(t *testing.T) {
+	virtual.Run(t, func(t *testing.T, c *virtual.Cluster) {
+		r := startMember(t, c, "payments")
+		r.want(0, 5*time.Second, 8, 0, 4)
+		r.commit(5)
+		r.want(5, 5*time.Second, 8, 7)
+		r.want(0, 5*time.Second, 8, 0, 4)
+		r.want(5, 5*time.Second, 8)
+		r.commit(1)
+		r.want(5, 20*time.Second, 8)
+		r.commit(5)
+		r.want(5, 2*time.Second, 8, 7)
+	})
+}
+
+func TestLibrdkafkaThatHasJustBeenInNoGroupHasItsMarkerHeld(t *testing.T) {
+	virtual.Run(t, func(t *testing.T, c *virtual.Cluster) {
+		r := startLibrdkafka(t, c)
+		r.want(5, 5*time.Second, 8, 7)
+		member, err := kgo.NewClient(append(r.Opts(), kgo.ConsumerGroup("readers"), kgo.ConsumeTopics("payments"), kgo.DisableAutoCommit())...)
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer member.Close()
+		c.Await("its join", func() bool { _, generation := member.GroupMetadata(); return generation > 0 })
+		r.want(0, 5*time.Second, 8, 0, 4)
+		r.want(5, 5*time.Second, 8)
+	})
+}
+
+func TestLibrdkafkaThatIsBusyElsewhereGetsNoMarkerBehindAPlainEvent(t *testing.T) {
+	virtual.Run(t, func(t *testing.T, c *virtual.Cluster) {
+		r, manual := startMember(t, c, "payments"), kgo.RecordPartitioner(kgo.ManualPartitioner())
+		producer, event := c.Client(kgo.TransactionalID("mixed"), manual), kgo.Record{Topic: "payments"}
+		if err := errors.Join(producer.BeginTransaction(), producer.ProduceSync(t.Context(), new(event)).FirstErr(),
+			c.Client(manual).ProduceSync(t.Context(), new(event)).FirstErr(), producer.EndTransaction(t.Context(), kgo.TryCommit)); err != nil {
+			t.Fatal(err)
+		}
+		time.Sleep(time.Second)
+		r.want(8, 5*time.Second, 11, 8, 9)
+		for commit := range int64(10) {
+			r.commitIn(1, commit)
+			r.want(10, 5*time.Second, 11)
+		}
 	})
 }
 

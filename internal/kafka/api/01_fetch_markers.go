@@ -19,8 +19,9 @@ const (
 
 // A progressWatch follows the groups that a connection's consumer may be a member of. It belongs to the fetch whose turn has come.
 type progressWatch struct {
-	// shards are those that have such a group, or have not answered since all were asked at surveyedAt.
-	shards              []format.Shard
+	// shards are those in homes, and those that have not answered since all were asked at surveyedAt.
+	// homes have had such a group at some time, since a member that is expelled may join again and read on.
+	shards, homes       []format.Shard
 	surveyedAt, askedAt instant
 	// coming is nil unless a question is under way.
 	coming chan progressAnswer
@@ -46,7 +47,10 @@ func (f *fetch) screened(yield func(*fetchPartition) bool) {
 
 func (f *fetch) resumeSkips() {
 	for p := range f.screened {
-		p.skip = f.client.Resume(p.read)
+		skip, anew := f.client.Resume(p.read)
+		if p.skip = skip; anew {
+			f.call.conn.progress.forget()
+		}
 	}
 }
 
@@ -71,6 +75,9 @@ func (f *fetch) skipHidden() (moved bool) {
 	}
 	return moved
 }
+
+// forget has all shards asked again, and drops any answer that is on its way.
+func (w *progressWatch) forget() { w.surveyedAt, w.coming = 0, nil }
 
 func (w *progressWatch) isCurrent(now instant) bool {
 	return w.surveyedAt > 0 && now-w.surveyedAt < membershipLife
@@ -105,12 +112,15 @@ func (f *fetch) askForProgress(now instant) {
 }
 
 func (f *fetch) noteProgress(answer progressAnswer, now instant) {
-	shards := slices.Clone(answer.silent)
+	w := &f.call.conn.progress
 	for _, g := range answer.groups {
-		shards = append(shards, g.Shard)
+		if !slices.Contains(w.homes, g.Shard) {
+			w.homes = append(w.homes, g.Shard)
+		}
 	}
+	shards := slices.Concat(answer.silent, w.homes)
 	slices.Sort(shards)
-	f.call.conn.progress.shards, f.call.conn.progress.coming = slices.Compact(shards), nil
+	w.shards, w.coming = slices.Compact(shards), nil
 	for i, p := range answer.partitions {
 		f.client.NoteCommits(p, func(yield func(commit, mark int64) bool) {
 			for _, g := range answer.groups {

@@ -2,10 +2,10 @@ package compat
 
 import (
 	"iter"
+	"math"
 	"strings"
 	"time"
 
-	"driftlog/internal/batch"
 	"driftlog/internal/format"
 	"driftlog/internal/log/archive"
 	"driftlog/internal/log/lane"
@@ -39,6 +39,8 @@ type Skip struct {
 	mark    int64
 	// still is handed on to the partition's next skip, so that new transactions do not start the wait again.
 	still standstill
+	// replaysTo is how far the client had come when it went back. Until its commit has gone back too, that says nothing of its queue. It is handed on too.
+	replaysTo int64
 }
 
 // A standstill is a mark of commits that were found to be behind, and when it was first seen.
@@ -60,15 +62,23 @@ func (c *Conn) NoteListOffsets(version int16) { c.listedAsKafkaGo.Store(version 
 // HidesMarkers reports whether the fetch's reads have to go through Resume, Skip and Screen.
 func (f *Fetch) HidesMarkers() bool { return f.hidesMarkers }
 
-// Resume moves a read that is about to begin past what earlier fetches have skipped. It returns nil if that is nothing.
-func (f *Fetch) Resume(r *lane.Read) *Skip {
-	s := f.skips[r.Partition]
-	if s == nil || s.from != r.Offset || s.committed != r.Committed {
+// Resume moves a read that is about to begin past what earlier fetches have skipped. It may return nil if that is nothing.
+// anew says that a client whose markers are held begins to read here, and so may have joined a group.
+func (f *Fetch) Resume(r *lane.Read) (_ *Skip, anew bool) {
+	last := f.skips[r.Partition]
+	switch {
+	case last != nil && last.from == r.Offset && last.committed == r.Committed:
+		r.Offset = last.to
+		return last, false
+	case !f.Gets(HeldMarkers):
 		delete(f.skips, r.Partition)
-		return nil
+		return nil, false
 	}
-	r.Offset = s.to
-	return s
+	s := f.beginSkip(r, r.Offset)
+	if last != nil {
+		s.replaysTo = max(last.replaysTo, last.from)
+	}
+	return s, true
 }
 
 // Skip takes a read and its skip so far, which may be nil. again says that the read had nothing for the client, and has been given another offset.
@@ -139,10 +149,10 @@ func (f *Fetch) Screen(r *lane.Read, s *Skip) {
 		if next == r.End {
 			endAt(r, NextOffset(r)) // so that its lag falls to zero
 		}
-	case batch.First(r.Batches[len(r.Batches)-1]).Transactional():
+	default: // a marker may follow any batch, and a cleaned one does not say that it was a transaction's
 		after := f.beginSkip(r, NextOffset(r))
 		if after.followsEvents = true; s != nil {
-			after.still = s.still
+			after.still, after.replaysTo = s.still, s.replaysTo
 		}
 	}
 }
@@ -162,7 +172,7 @@ func (f *Fetch) NoteCommits(p format.Partition, groups iter.Seq2[int64, int64], 
 	if s == nil {
 		return
 	}
-	behind, marks := false, int64(0)
+	behind, stale, marks := false, false, int64(0)
 	for commit, mark := range groups {
 		if mark != 0 && !s.followsEvents {
 			mark = commit + 2 // there may be no event between the two, and then other partitions' commits must not hold it for ever
@@ -170,10 +180,12 @@ func (f *Fetch) NoteCommits(p format.Partition, groups iter.Seq2[int64, int64], 
 		if commit < s.from {
 			behind, marks = true, marks+mark
 		}
+		stale = stale || s.followsEvents && s.from <= s.replaysTo && commit != math.MaxInt64
 	}
-	if s.cleared = s.cleared || whole && !behind; !behind {
+	if s.cleared = s.cleared || whole && !behind && !stale; !behind {
 		return
 	}
+	s.replaysTo = 0
 	if s.still.since == 0 || s.still.mark != marks {
 		s.still = standstill{marks, now}
 	}
