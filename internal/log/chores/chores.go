@@ -448,7 +448,7 @@ func (c *Chores) Expire(ctx context.Context) (freed int, err error) {
 		keeper := c.keeper(s)
 		keeper.Ages, keeper.Backlogged = &c.ages, backlogged
 		trims, packs, err = keeper.Expire(ctx, s.history, s.logs(), now)
-		return err
+		return errors.Join(err, c.findGaps(ctx, s, trims))
 	})
 	if c.noteAges(s, latest); len(trims) == 0 {
 		return 0, damage
