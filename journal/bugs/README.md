@@ -182,7 +182,7 @@ T transactions, H a hang, S security, M memory, P a promise of time, and C a tes
 | [topics-kept-for-ever](topics-kept-for-ever.md) | A move is slow beside many topics that are kept for ever |
 | [close-skips](close-skips.md) | librdkafka's close() commits past unread events of a transactional topic |
 | [kafka-go-reads-aborted](kafka-go-reads-aborted.md) | kafka-go read aborted events under ReadCommitted |
-| [commit-at-a-deleted-marker](commit-at-a-deleted-marker.md) | A commit at a deleted marker is out of range (open) |
+| [commit-at-a-deleted-marker](commit-at-a-deleted-marker.md) | A commit at a deleted marker was out of range |
 | [prepare-after-commit](prepare-after-commit.md) | An answered commit was described as PrepareCommit |
 | [commits-that-clients-give-up](commits-that-clients-give-up.md) | Commits that clients give up, at a frozen or a dead node (open) |
 | [kafkajs-commit-fails](kafkajs-commit-fails.md) | KafkaJS's commit failed if a marker took 15 s |
