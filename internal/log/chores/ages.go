@@ -37,12 +37,18 @@ func (c *Chores) stamps(ctx context.Context, segments []format.Position, bodies 
 	stamps, recent := make([]int64, len(segments)), now.Add(-c.host.PackSpan)
 	var prompt bool
 	c.locked(func() { prompt = c.unpackedSince.Sub(now).Abs() < c.host.PackSpan })
-	if c.host.PackSpan == 0 || prompt {
+	heldUp := func() bool { return c.host.HeldUp != nil && c.host.HeldUp() }
+	if c.undated = c.undated && !prompt; c.host.PackSpan == 0 || prompt || c.undated && heldUp() {
 		return stamps
 	}
+	if c.host.Briefly != nil {
+		var cancel context.CancelFunc
+		ctx, cancel = c.host.Briefly(ctx)
+		defer cancel()
+	}
 	// A commit waits for the end of an outage, as the pack would have to. Appends do not wait for a second attempt.
-	if c.date(ctx, segments, bodies, recent, stamps) != nil && (c.host.HeldUp == nil || !c.host.HeldUp()) && c.host.Commit(ctx, format.Upkeep{}) == nil {
-		_ = c.date(ctx, segments, bodies, recent, stamps)
+	if c.undated = c.date(ctx, segments, bodies, recent, stamps) != nil; c.undated && !heldUp() && c.host.Commit(ctx, format.Upkeep{}) == nil {
+		c.undated = c.date(ctx, segments, bodies, recent, stamps) != nil
 	}
 	return stamps
 }

@@ -42,6 +42,8 @@ type Host struct {
 	Loaded func(format.Position, []byte)
 	// HeldUp reports whether appends are waiting for packing. It may be nil.
 	HeldUp func() bool
+	// Briefly returns a context that ends once appends have been held up for a few round trips. It may be nil.
+	Briefly func(context.Context) (context.Context, context.CancelFunc)
 	// Latest is the time that packs, spills and tombstones are stamped with, and Earliest the one that
 	// they expire by. They may be nil if the store's is never in doubt.
 	Latest, Earliest func() time.Time
@@ -85,6 +87,8 @@ type Chores struct {
 	// says that it has tried all of earlier owners'.
 	collected       format.Position
 	inheritedListed bool
+	// undated says that Pack's last attempt to date its segments has failed.
+	undated bool
 	// ages is Expire's.
 	ages archive.Ages
 	// soundTo is Rewrite's, for [archive.Keeper.Misdated].

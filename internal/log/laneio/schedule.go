@@ -83,7 +83,7 @@ func (l *Lane) newChores() *chores.Chores {
 		},
 		Body:   func(at format.Position) []byte { return tail.Body(format.LaneSlot{Lane: l.ID, At: at}) },
 		Loaded: func(at format.Position, body []byte) { tail.Keep(format.LaneSlot{Lane: l.ID, At: at}, body) },
-		HeldUp: func() bool { return tail.Overflowing(l.ID) },
+		HeldUp: func() bool { return tail.Overflowing(l.ID) }, Briefly: l.briefly,
 		Latest: l.config.Store.Latest, Earliest: l.config.Store.Earliest, Floor: l.config.Store.Floor,
 		RootBytes: l.config.RootBytes, PackSpan: maxUnpackedAge + 2*expiryInterval,
 		MergeBytes: func() int64 { return tail.RoundBytes(true) }, // it too reads back while appends fill the tail

@@ -103,7 +103,7 @@ func (f *job) begin(now instant) {
 	d := f.driver
 	f.began, f.overdueAt = now, now+overdueAfter
 	d.undecided[f.call.Class][f] = struct{}{}
-	if f.call.Class == store.Flush {
+	if f.showsSilence() {
 		d.silences[directionOf(f.call.Op)].begin(d.clock)
 	}
 }
@@ -111,10 +111,13 @@ func (f *job) begin(now instant) {
 func (f *job) end(instant) {
 	d := f.driver
 	delete(d.undecided[f.call.Class], f)
-	if f.call.Class == store.Flush {
+	if f.showsSilence() {
 		d.silences[directionOf(f.call.Op)].end(d.clock)
 	}
 }
+
+// showsSilence leaves out listings, which can hang by themselves. One would then make each gap between two gets a silence.
+func (f *job) showsSilence() bool { return f.call.Class == store.Flush && f.call.Op != store.List }
 
 func (f *job) run(ctx context.Context) store.Result {
 	defer f.leave()

@@ -11,7 +11,6 @@ import (
 	"github.com/twmb/franz-go/pkg/kgo"
 
 	"driftlog/internal/store"
-	"driftlog/test/known"
 	"driftlog/test/virtual"
 )
 
@@ -50,7 +49,9 @@ func TestAppendsWaitForNoListingOncePacksCanBePutAgain(t *testing.T) {
 		}
 		healPacks()
 		if gap := longestGapIn(30 * time.Second); gap > patience {
-			known.Shows(t, "dating-stall", "no ack came for %v", gap)
+			t.Errorf("no ack came for %v", gap)
+		} else {
+			t.Logf("the longest gap was %v", gap)
 		}
 		healListings()
 		c.Await("acks go on", func() bool { return acks.Load() > 0 })
