@@ -27,15 +27,16 @@ A node cannot tell that commit from a true one, but it decides what is in the qu
 | Start the wait anew at each marker. | Built. A second test showed that a member which never commits never reached the end while a transaction came every 2 s. |
 | Hold for 5 minutes if the group has any commit. | Built. Quix Streams subscribes to its changelogs, never commits in them, and waits for its position. All three of its tests timed out. Only commits in the same topic count now. |
 
-## Three more ways past it
+## Four more ways past it
 
-Two independent tests of the fix found members that kept polling and still skipped events. In each, the node went by something that was older than the events in the queue, or forgot that it had sent them.
+Two independent tests of the fix found members that kept polling and still skipped events.
 
 | how it showed | cause | fix |
 |---|---|---|
 | On a compacted topic, or behind a plain producer's event, a member that was busy with other partitions got 40 of 80 events. | A connection remembered what it had brought only if the last batch was transactional. | It always does, for 192 bytes a partition. |
 | It had been in no group within the last minute: it had used `assign()`, or overrun `max.poll.interval.ms`. | That answer was kept for a minute. | All shards are asked again whenever the connection begins to read a partition, or changes its place. A shard that has had its group is always asked. |
 | It had sought back, to replay. | Its old commit passed for proof that its queue was empty. | After a step back, the commit has to go back too, or else the marker waits 8 s. |
+| A new group had two topics, and skipped all of the second. | A topic with no commit got 8 s, however busy the member was. | Its commits in its other partitions count, for up to 5 minutes. Those of the whole group would not do: a Quix Streams instance that restores its state would wait for the others. |
 
 ## The tests
 

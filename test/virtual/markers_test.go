@@ -103,13 +103,13 @@ func startMember(t *testing.T, c *virtual.Cluster, topic string) *scriptedReader
 	return r
 }
 
-func (r *scriptedReader) commit(offset int64) { r.commitIn(0, offset) }
+func (r *scriptedReader) commit(offset int64) { r.commitIn("payments", 0, offset) }
 
-func (r *scriptedReader) commitIn(partition int32, offset int64) {
+func (r *scriptedReader) commitIn(topic string, partition int32, offset int64) {
 	r.cluster.Await("a commit", func() bool {
 		req := kmsg.NewPtrOffsetCommitRequest()
 		req.MemberID, req.Generation = r.GroupMetadata()
-		req.Group, req.Topics = "readers", []kmsg.OffsetCommitRequestTopic{{Topic: "payments", Partitions: []kmsg.OffsetCommitRequestTopicPartition{{Partition: partition, Offset: offset, LeaderEpoch: -1}}}}
+		req.Group, req.Topics = "readers", []kmsg.OffsetCommitRequestTopic{{Topic: topic, Partitions: []kmsg.OffsetCommitRequestTopicPartition{{Partition: partition, Offset: offset, LeaderEpoch: -1}}}}
 		resp, err := req.RequestWith(r.t.Context(), r)
 		return err == nil && resp.Topics[0].Partitions[0].ErrorCode == 0
 	})
@@ -171,9 +171,30 @@ func TestLibrdkafkaThatIsBusyElsewhereGetsNoMarkerBehindAPlainEvent(t *testing.T
 		time.Sleep(time.Second)
 		r.want(8, 5*time.Second, 11, 8, 9)
 		for commit := range int64(10) {
-			r.commitIn(1, commit)
+			r.commitIn("payments", 1, commit)
 			r.want(10, 5*time.Second, 11)
 		}
+	})
+}
+
+func TestLibrdkafkaThatIsBusyWithAnotherTopicGetsNoMarkerForFiveMinutes(t *testing.T) {
+	virtual.Run(t, func(t *testing.T, c *virtual.Cluster) {
+		r := startMember(t, c, "payments")
+		c.CreateTopic("orders", 1)
+		r.AddConsumeTopics("orders")
+		time.Sleep(20 * time.Second)
+		r.want(0, 5*time.Second, 8, 0, 4)
+		for commit := range int64(50) {
+			r.commitIn("orders", 0, commit)
+			r.want(5, 5*time.Second, 8)
+		}
+		for commit := range int64(120) {
+			r.commitIn("orders", 0, 50+commit)
+			if got, _ := r.fetch(5); got != nil {
+				return
+			}
+		}
+		t.Error("it has never reached the end")
 	})
 }
 

@@ -3,10 +3,12 @@ package group
 import (
 	"context"
 	"math"
+	"sync"
 
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"driftlog/internal/auth"
+	"driftlog/internal/catalog"
 	"driftlog/internal/coordinator/deputy"
 	"driftlog/internal/coordinator/shard"
 	"driftlog/internal/format"
@@ -17,7 +19,8 @@ type Progress struct {
 	Shard format.Shard
 	// Commits has one for each partition that was asked about. It is -1 if there is none, and math.MaxInt64 if no such member subscribes to it.
 	Commits []int64
-	// Marks change as any of the group's commits do. A partition's is zero if its topic has none.
+	// Marks change as any of the group's commits do. If a partition's topic has none, its mark is below zero and
+	// changes only with the commits of the member that has that partition. It is zero if there are none of those either.
 	Marks []int64
 }
 
@@ -54,9 +57,10 @@ func (m *machine) listGroupsOf(reader Client, partitions []format.Partition) (li
 		for p, commit := range g.commits {
 			mark, committed[p.Topic] = mark+commit.Offset+1, true
 		}
+		ownMarks := sync.OnceValue(func() map[format.Partition]int64 { return g.ownMarksOf(reader) })
 		for i, p := range partitions {
-			if committed[p.Topic] {
-				progress.Marks[i] = mark
+			if progress.Marks[i] = mark; !committed[p.Topic] {
+				progress.Marks[i] = -ownMarks()[p]
 			}
 			if topic := m.topics.TopicByID(p.Topic); topic != nil && !topics[topic.Name] {
 				progress.Commits[i] = math.MaxInt64
@@ -69,6 +73,54 @@ func (m *machine) listGroupsOf(reader Client, partitions []format.Partition) (li
 		listings = append(listings, Listing{Group: g.name, Progress: progress})
 	}
 	return listings
+}
+
+// ownMarksOf has, for each partition of the members with a client's id and host, a mark of the commits in all that member's partitions.
+func (g *group) ownMarksOf(client Client) map[format.Partition]int64 {
+	marks := map[format.Partition]int64{}
+	for _, assigned := range g.assignmentsOf(client) {
+		var mark int64
+		for _, p := range assigned {
+			if commit, ok := g.commits[p]; ok {
+				mark += commit.Offset + 1
+			}
+		}
+		for _, p := range assigned {
+			marks[p] = mark
+		}
+	}
+	return marks
+}
+
+func (g *group) assignmentsOf(client Client) map[string][]format.Partition {
+	all, topics := map[string][]format.Partition{}, g.machine.topics
+	add := func(member string, topic *catalog.Topic, indexes ...int32) {
+		for i := 0; topic != nil && i < len(indexes); i++ {
+			all[member] = append(all[member], format.Partition{Topic: topic.ID, Index: indexes[i]})
+		}
+	}
+	switch c := g.membership.(type) {
+	case *classic:
+		for id, member := range c.members {
+			var assignment kmsg.ConsumerMemberAssignment
+			if member.client != client || assignment.ReadFrom(member.assignment) != nil {
+				continue
+			}
+			for _, topic := range assignment.Topics {
+				add(id, topics.TopicByName(topic.Topic), topic.Partitions...)
+			}
+		}
+	case *consumer:
+		for id, member := range c.members {
+			if member.client != client {
+				continue
+			}
+			for _, p := range member.assigned {
+				add(id, topics.TopicByUUID(p.Topic), p.Index)
+			}
+		}
+	}
+	return all
 }
 
 // topicsOf are those that the members with a client's id and host subscribe to.

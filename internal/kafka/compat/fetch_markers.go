@@ -16,9 +16,10 @@ import (
 // partition's last offset all the same, to reach the end. It gets one once its group's commit shows that no event is left in its queue.
 
 const (
-	// A consumer may wait for the end before it commits. If its group has no commit in the topic, or cannot be asked, it gets the
-	// marker after firstCommitPatience, which outlasts auto.commit.interval.ms. Otherwise the commits must stand still for commitPatience.
-	firstCommitPatience, commitPatience = 8 * time.Second, 30 * time.Second
+	// A consumer may wait for the end before it commits. So it gets the marker once its group's commits have stood still for commitPatience.
+	// If the group has none in the topic, or cannot be asked, its own need only stand still for firstCommitPatience, which outlasts
+	// auto.commit.interval.ms. It may never commit in that topic, so its other commits hold the marker for elsewherePatience at most.
+	firstCommitPatience, commitPatience, elsewherePatience = 8 * time.Second, 30 * time.Second, 5 * time.Minute
 
 	skipBytes = 192
 	// kafkaGoFetchVersion is that of its Reader and its Conn. Its Client sends the next.
@@ -34,19 +35,19 @@ type Skip struct {
 	followsEvents bool
 	// held says that it has reached the partition's end, and cleared that the client has handled all the events before it.
 	held, cleared bool
-	// movedAt is when it was first held, or when mark last changed.
+	// movedAt is when it was first held, or when the commits last changed. commits says that some of those are in its topic.
 	movedAt instant
-	mark    int64
+	commits bool
 	// still is handed on to the partition's next skip, so that new transactions do not start the wait again.
 	still standstill
 	// replaysTo is how far the client had come when it went back. Until its commit has gone back too, that says nothing of its queue. It is handed on too.
 	replaysTo int64
 }
 
-// A standstill is a mark of commits that were found to be behind, and when it was first seen.
+// A standstill is a mark of commits that were found to be behind, and when it was first seen. first is when any was.
 type standstill struct {
-	mark  int64
-	since instant
+	mark         int64
+	since, first instant
 }
 
 // isKafkaGo must be true of no other client, since one that waits to pass a marker would wait for ever.
@@ -127,7 +128,7 @@ func (s *Skip) mayEnd(inNoGroup bool, now instant) bool {
 		s.held, s.movedAt = true, now
 	}
 	patience := commitPatience
-	if s.mark == 0 {
+	if !s.commits {
 		patience = firstCommitPatience
 	}
 	s.cleared = s.cleared || inNoGroup || s.from == 0 || now-s.movedAt >= patience
@@ -166,19 +167,20 @@ func (f *Fetch) AwaitsCommit(p format.Partition) bool {
 }
 
 // NoteCommits takes a partition's commit in each group that the client may be a member of, with a mark that changes
-// as any of that group's commits do. whole says that there can be no other such group.
+// as that group goes on, and is above zero if it has commits in the topic. whole says that there can be no other such group.
 func (f *Fetch) NoteCommits(p format.Partition, groups iter.Seq2[int64, int64], whole bool, now instant) {
 	s := f.skips[p]
 	if s == nil {
 		return
 	}
-	behind, stale, marks := false, false, int64(0)
+	behind, stale, commits, marks := false, false, false, int64(0)
 	for commit, mark := range groups {
-		if mark != 0 && !s.followsEvents {
+		inTopic := mark > 0
+		if !s.followsEvents {
 			mark = commit + 2 // there may be no event between the two, and then other partitions' commits must not hold it for ever
 		}
 		if commit < s.from {
-			behind, marks = true, marks+mark
+			behind, commits, marks = true, commits || inTopic, marks+mark
 		}
 		stale = stale || s.followsEvents && s.from <= s.replaysTo && commit != math.MaxInt64
 	}
@@ -186,10 +188,12 @@ func (f *Fetch) NoteCommits(p format.Partition, groups iter.Seq2[int64, int64], 
 		return
 	}
 	s.replaysTo = 0
-	if s.still.since == 0 || s.still.mark != marks {
-		s.still = standstill{marks, now}
+	if s.still.since == 0 {
+		s.still = standstill{marks, now, now}
+	} else if s.still.mark != marks && (commits || now-s.still.first < elsewherePatience) {
+		s.still.mark, s.still.since = marks, now
 	}
-	s.mark, s.movedAt = marks, s.still.since
+	s.commits, s.movedAt = commits, s.still.since
 }
 
 // keepEvents takes markers and aborted batches out of a read. If nothing would be left, it leaves the read alone and reports false.
