@@ -53,9 +53,23 @@ func (s *session) routesIn(answer kmsg.Response) ([]route, error) {
 	for p, r := range routes {
 		if *response.Topics[0].Topic == s.nameOf(history.Main) {
 			s.lastOwned(r.owner, int32(p)).raise(int64(r.epoch))
+			s.recordOwner(int32(p), r)
 		}
 	}
 	return routes, kerr.ErrorForCode(response.Topics[0].ErrorCode)
+}
+
+// An ownership is one node's time as the owner of a partition of the main topic.
+type ownership struct {
+	owner            string
+	partition, epoch int32
+}
+
+// recordOwner records each ownership once.
+func (s *session) recordOwner(partition int32, r route) {
+	if _, known := s.ownerships.LoadOrStore(ownership{r.owner, partition, r.epoch}, true); !known && r.owner != "" {
+		s.Record(history.Entry{Kind: history.Owned, Node: s.nodeBehind(r.owner, nil), Partition: partition, Value: int64(r.epoch)})
+	}
 }
 
 // lastOwned is the highest leader epoch at which any node has said that an address owns a partition of the main topic.

@@ -78,6 +78,8 @@ type session struct {
 	ends [mainPartitions]highest
 	// owned is for lastOwned.
 	owned sync.Map
+	// ownerships has those that are recorded, and sources the node that was last asked for each reading.
+	ownerships, sources sync.Map
 	// advertisers has the name of the node at each advertised address, even once that has gone.
 	advertisers sync.Map
 	// ledTo has the advertised address to which a door last led each caller's address.

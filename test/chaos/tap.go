@@ -164,6 +164,7 @@ func (t *tap) asked(frame []byte) {
 	t.waiting[correlation] = q
 	if fetch, isFetch := q.Request.(*kmsg.FetchRequest); isFetch {
 		t.followSession(fetch)
+		t.recordTurns(*client)
 	}
 }
 

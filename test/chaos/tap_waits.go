@@ -3,6 +3,7 @@ package chaos
 import (
 	"cmp"
 	"net"
+	"slices"
 	"strings"
 	"time"
 
@@ -28,22 +29,52 @@ func (t *tap) startTiming(key kmsg.Key, correlation int32, client string) {
 func (t *tap) stopTiming(correlation int32) {
 	e, found := t.timed[correlation]
 	delete(t.timed, correlation)
-	if found && t.session.Now()-e.Asked >= longWait {
-		e.Node = t.session.nodeBehind(t.address, t.Conn)
+	if !found {
+		return
+	}
+	e.Node = t.session.nodeBehind(t.address, t.Conn)
+	if t.session.Now()-e.Asked >= longWait {
 		t.session.Record(e)
+	} else if slices.Contains(consultations, e.Text) {
+		e.Kind = history.Consulted
+		t.session.Record(e)
+	}
+}
+
+// consultations are recorded however short they are.
+var consultations = []string{"ApiVersions", "Metadata", "FindCoordinator", "OffsetForLeaderEpoch"}
+
+// A reading is one consumer's of one partition.
+type reading struct {
+	client    string
+	partition int32
+}
+
+// recordTurns needs t.mu.
+func (t *tap) recordTurns(client string) {
+	if !isConsumer(client) {
+		return
+	}
+	node := t.session.nodeBehind(t.address, t.Conn)
+	for partition := range t.fetched {
+		if before, _ := t.session.sources.Swap(reading{client, partition}, node); before != node {
+			t.session.Record(history.Entry{Kind: history.Turned, Client: client, Node: node, Partition: partition})
+		}
 	}
 }
 
 // recordFetchRefusal records the first error in an answer, if it has any. That is for whoever looks into a late delivery: it excuses none.
 func (t *tap) recordFetchRefusal(q question, response *kmsg.FetchResponse) {
-	code := response.ErrorCode
+	code, refused := response.ErrorCode, []int32(nil)
 	for _, topic := range response.Topics {
 		for _, p := range topic.Partitions {
-			code = cmp.Or(code, p.ErrorCode)
+			if p.ErrorCode != 0 {
+				code, refused = cmp.Or(code, p.ErrorCode), append(refused, p.Partition)
+			}
 		}
 	}
 	if code != 0 {
-		t.session.Record(history.Entry{Kind: history.FetchRefused, Client: q.entry.Client, Asked: q.entry.Asked, Node: t.session.nodeBehind(t.address, t.Conn), Code: code})
+		t.session.Record(history.Entry{Kind: history.FetchRefused, Client: q.entry.Client, Asked: q.entry.Asked, Node: t.session.nodeBehind(t.address, t.Conn), Code: code, Partitions: refused})
 	}
 }
 

@@ -87,7 +87,9 @@ const (
 	Failed   Kind = "failed"   // Client gave its application the error in Text
 
 	KeptWaiting  Kind = "kept-waiting"  // as Waited, for any request of a consumer; Text names the request
-	FetchRefused Kind = "fetch-refused" // Node gave Code to a fetch of Client, a consumer
+	FetchRefused Kind = "fetch-refused" // Node gave Code to a fetch of Client, a consumer, and an error for each of Partitions
+	Consulted    Kind = "consulted"     // Client, a consumer, asked Node where to read, or greeted it; Text names the request
+	Turned       Kind = "turned"        // Client, a consumer, sent its fetch of Partition to Node, and the one before elsewhere
 	LookupLost   Kind = "lookup-lost"   // Client, a member of the run's own, got no answer to the FindCoordinator that it sent Node
 
 	// These are recorded only of the run's own classic members. Value is the broker's id, and negative for a seed.
@@ -138,6 +140,7 @@ const (
 	Sampled  Kind = "sampled"  // Node's /readyz gave Code, and Value bytes were resident
 	TookOver Kind = "takeover" // Node took Value lanes
 	Moved    Kind = "moved"    // Node moved Value partitions between lanes
+	Owned    Kind = "owned"    // a probe was first told that Node owns Partition of the main topic, at the leader epoch in Value
 	Shaped   Kind = "shaped"   // a client's map had Value owners, and so many Members of one's crew
 	Stopped  Kind = "stopped"  // Node ended on SIGTERM; Text is set unless with status 0
 	Exited   Kind = "exited"   // Node ended unasked
@@ -214,6 +217,8 @@ type Entry struct {
 	Text   string    `json:"text,omitempty"`
 	Wall   time.Time `json:"wall,omitzero"`
 
+	// Partitions are of the main topic.
+	Partitions []int32 `json:"partitions,omitempty"`
 	// ReadsWell says of a fault in the store that it leaves gets and listings as they usually are.
 	ReadsWell bool `json:"reads_well,omitempty"`
 	// Direct is when Node itself served a Readable event, if it was asked to. Young says that it had
