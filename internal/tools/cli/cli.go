@@ -38,6 +38,7 @@ func Root(root *cobra.Command) *cobra.Command {
 		return fmt.Errorf("%w; see \"%s --help\"", err, cmd.CommandPath())
 	})
 	showUsageForWrongArgs(root)
+	readNumbersInDecimal(root)
 	return root
 }
 
