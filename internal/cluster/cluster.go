@@ -57,8 +57,9 @@ type Config struct {
 // A Cluster is the shell around a [Core]: its clock, its connections and its part of the store.
 type Cluster struct {
 	// Changed is raised when there is a new View.
-	Changed lane.Signal
-	Mesh    *mesh.Mesh
+	Changed    lane.Signal
+	Mesh       *mesh.Mesh
+	Departures Departures
 
 	config Config
 	vetter *vetting.Vetter
@@ -219,5 +220,6 @@ func (c *Cluster) publish(view *routing.View) {
 		view = new(*view)
 		view.Joined = false
 	}
+	c.Departures.note(c.View(), view, time.Now())
 	c.view.Store(view)
 }

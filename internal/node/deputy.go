@@ -22,6 +22,7 @@ func (n *Node) assembleTenants() {
 	n.deputy = deputy.NewRouter(deputy.Config{
 		Self:         n.self.ID,
 		Serves:       func() bool { return forward.ViewRoutes{View: n.cluster.View()}.Forwards() },
+		Stopping:     n.leavesToOthers,
 		Open:         n.shards.IsOpen,
 		Owner:        func(shard format.Shard) *format.Statement { return n.cluster.View().ShardOwner(shard) },
 		CatalogSlots: func() int64 { return n.catalog.Snapshot().Slots() },
@@ -33,7 +34,7 @@ func (n *Node) assembleTenants() {
 	})
 	n.courier = n.newCourier()
 	n.groups = group.NewCoordinator(n.shards, group.Config{
-		Topics: &n.topics, Behind: n.metadata.BehindItsLanes, StoreLatency: n.storeLatency, Deputy: n.deputy, Lists: n.newLister().pick, Send: n.courier.Send,
+		Topics: &n.topics, Behind: n.metadata.BehindItsLanes, StoreLatency: n.storeLatency, Deputy: n.deputy, Lists: n.newLister(groupListingLife).pick, Send: n.courier.Send,
 	})
 	n.transactions = n.newTransactions()
 }
@@ -68,6 +69,11 @@ func (n *Node) deputyServer() *deputy.Server {
 		}
 		return n.guard.Vouched(principal, host)
 	}}
+}
+
+func (n *Node) leavesToOthers() bool {
+	view := n.cluster.View()
+	return view.Self.Condition == format.Leaving && view.Able > 0
 }
 
 // chargeRequest is a [deputy.Memory].

@@ -11,6 +11,7 @@ import (
 	"driftlog/internal/cluster/routing"
 	"driftlog/internal/coordinator/shard"
 	"driftlog/internal/format"
+	"driftlog/internal/timing"
 )
 
 const (
@@ -18,6 +19,13 @@ const (
 	listingWait = 700 * time.Millisecond
 	// refusalLife is twice the longest that a stock client waits before it asks again.
 	refusalLife = 10 * time.Second
+
+	// sideBySide is how far apart the requests of one listing may arrive, if none is held up or repeated.
+	sideBySide = timing.Brief / 2
+	// groupListingLife is how long Java and franz-go go on with one listing.
+	groupListingLife = time.Minute
+	// idListingLife is shorter, since Java's listing of transactions fails where that of groups has a name twice.
+	idListingLife = 3 * time.Second
 )
 
 var errShardUnlisted = errors.New("some shard has no coordinator that clients would ask")
@@ -26,9 +34,14 @@ var errShardUnlisted = errors.New("some shard has no coordinator that clients wo
 //
 // A client adds up the lists of the brokers that it knew when it began, and asks again only those that failed. So a node refuses unless
 // every shard has a living owner, and a coordinator among those brokers. A client that asks again also gets the shards that have
-// changed coordinator meanwhile, since it may not ask the new one. See journal/bugs/partial-listings.md.
+// changed coordinator meanwhile, since it may not ask the new one.
+//
+// A shard that has left this node since the listing began may be in no other answer. A client that removes
+// repeated names gets that too, and any other is refused. See journal/bugs/partial-listings.md.
 type lister struct {
 	node *Node
+	// life is how long ago a listing may have begun, for a [shard.Repeater].
+	life time.Duration
 
 	mu      sync.Mutex
 	refused map[shard.Repeater]refusal
@@ -43,7 +56,9 @@ type refusal struct {
 	lastAt time.Time
 }
 
-func (n *Node) newLister() *lister { return &lister{node: n, refused: map[shard.Repeater]refusal{}} }
+func (n *Node) newLister(life time.Duration) *lister {
+	return &lister{node: n, life: life, refused: map[shard.Repeater]refusal{}}
+}
 
 // pick is a [shard.Lister].
 func (l *lister) pick(ctx context.Context, from shard.Repeater, list func([]format.Shard) error) error {
@@ -55,11 +70,19 @@ func (l *lister) pick(ctx context.Context, from shard.Repeater, list func([]form
 	if repeated = repeated || from != 0 && l.justReplacedANode(arrival); !repeated {
 		began = coordinatorsAmong(arrival.Brokers, arrival)
 	}
+	since := time.Now().Add(-sideBySide)
+	if from != 0 {
+		since = time.Now().Add(-l.life)
+	}
 	now, err := l.confirm(ctx, arrival.Brokers)
 	if err == nil {
 		var listed []format.Shard
 		for shard, id := range now {
-			if id == arrival.Self.ID || repeated && id != began[shard] {
+			left := id != arrival.Self.ID && l.node.cluster.Departures.ShardLeftSince(format.Shard(shard), since)
+			if left && from == 0 {
+				return errShardUnlisted
+			}
+			if id == arrival.Self.ID || left || repeated && id != began[shard] {
 				listed = append(listed, format.Shard(shard))
 			}
 		}

@@ -267,3 +267,7 @@ T transactions, H a hang, S security, M memory, P a promise of time, and C a tes
 | [expired-before-its-ack](expired-before-its-ack.md) | An event expired before its ack was sent |
 | [healthy-bootstrap-off](healthy-bootstrap-off.md) | Java leaves a frozen node only with a flag (open) |
 | [franz-go-eof-behind-proxy](franz-go-eof-behind-proxy.md) | franz-go fails appends behind a proxy that hides resets (open) |
+| [pattern-and-deleted-topic](pattern-and-deleted-topic.md) | Java with a pattern read no new topic after one was deleted |
+| [commits-not-text](commits-not-text.md) | A commit's metadata that was not UTF-8 failed Python clients |
+| [abandoned-heartbeat](abandoned-heartbeat.md) | An abandoned heartbeat fenced a live KIP-848 member |
+| [static-new-topic](static-new-topic.md) | A static member that restarted with one more topic never read it |

@@ -6,8 +6,13 @@
 
 **The fix.** It forgets only patterns that no member has, and takes the others through the new topics alone. `TestAPatternIsMatchedOnceAgainstEachTopic` failed before. The run with 264 members was not repeated.
 
-**What is left** is `costly-patterns`: a new coordinator matches every pattern in one turn, and each new pattern costs one match. No fix has been built. These were considered:
+**A new coordinator** still matched every pattern in one turn. These were considered:
 
 - A budget of steps for each second would slow a client that keeps bringing new patterns, but not a takeover.
 - Charging steps as bytes of the shard's room would bound a takeover. But some hundreds of ordinary patterns would then fill a shard.
-- A new coordinator could match a few at each tick, and put off the group's next epoch until it has them all. That refuses nobody, and is the one to try.
+- A new coordinator could match a few at each tick, and put off the group's next epoch until it has them all. That refuses nobody, but a join or a leave would wait.
+
+**The second fix.** Work on the whole group matches two patterns in a turn, and a member's heartbeat matches its own. Until then a pattern stands for the topics of its member's target, so nobody loses a topic.
+If targets were set meanwhile, they are set again once all are matched, which costs one more epoch. Each new pattern still costs one match.
+
+`TestANewCoordinatorMatchesOnlyAFewPatternsInOneTurn` saw 200 in a turn before. `TestMembersWhosePatternsANewCoordinatorHasYetToMatchKeepTheirPartitionsAndThenShareALeavers` guards the rest.

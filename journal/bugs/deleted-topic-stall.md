@@ -8,7 +8,7 @@
 
 **The fix.** A Java member gets the code at which its protocol's consumer stops: REBALANCE_IN_PROGRESS or UNKNOWN_TOPIC_OR_PARTITION. Reporting success would have done too, but is false for a topic that never existed.
 
-In the trial, both now go on. **One symptom is left, and is not traced:** if the topic is made again, the member with a pattern is Stable, and has read none of the new events after 30 s.
+In the trial, both now go on. A topic that was made again stayed unread, which had [another cause](pattern-and-deleted-topic.md).
 
 **The cost.** A classic member's `commitSync` for such a topic throws RebalanceInProgressException and joins again, where it timed out after a minute.
 

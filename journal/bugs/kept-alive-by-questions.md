@@ -13,4 +13,7 @@ The first fix also counted them when another request was behind them on the conn
 
 **The cost.** None is known.
 
-**What is left.** Sarama keeps the workaround, with its limit of five minutes, and so the bug: `sarama-kept-alive`. Counting only questions that follow the last answer at once has not been tried.
+**Sarama** keeps the workaround. But its questions no longer count once the connection has been idle for 5 s in all since the last heartbeat, in lulls of over 1.5 s: a heartbeat that was waiting in line would have been sent.
+`TestASaramaMemberThatHasStoppedIsGoneThoughItsClientAsksForCommits` failed before.
+
+**What is left** is `sarama-kept-alive`, for a monitor that asks more often than that. Its requests are the same as those of a starting member far away, which must be kept.

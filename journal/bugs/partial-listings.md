@@ -24,6 +24,26 @@ For its first 10 s, such a node now lists every shard. Both additions are only f
 
 **The cost.** Listings fail while any shard has no owner, or a node cannot reach one. Each takes a round trip to every owner. After a refusal or a restart, two nodes may tell Java or franz-go of the same name, so the broker that listed it need not be its coordinator.
 
-**What is left** is `moved-while-listed`. One node answers while all is well, a shard then moves to it, and the shard's former coordinator gets its first request only after that. Kafka's request carries nothing that would tie the two answers together.
-Neither node can tell it from two whole listings, so only repeating names would close the gap.
-So it is with a client that asks only the brokers of an old Metadata, after shards have moved to a new one.
+## Shards that move during a listing
+
+One node answered while all was well, a shard then moved to it, and the shard's former coordinator got its request only after that. Neither listed it.
+
+**The fix.** A node remembers when each shard left it (cluster/departures.go). One that has just joined counts all shards as having left, since a stopped node may have had them at its address.
+
+- Java and franz-go remove repeated groups, so they also get the shards that left in the last minute, which is as long as they go on with a listing.
+- For transactions that time is 3 s, because Java [keeps repeated ids](listed-twice.md) and is refused instead.
+- Other clients ask all nodes side by side. They are refused if a shard left since 250 ms before their request came.
+
+**The tests** each gave a short list before: `TestAListingHasTheGroupsThatMoveBetweenTwoNodesAnswers`, `TestAListingIsWholeThoughItsCoordinatorIsStoppedAndStartedInTheMiddle` and `TestAListingThatAsksAllNodesSideBySideIsWholeOrFailsWhileLanesMove`.
+
+**The cost.** Those refusals. For a minute after a move, the broker that lists a group to Java or franz-go need not be its coordinator.
+
+## What is left
+
+`moved-while-listed` is left for a client that keeps repeated names, and asks only the brokers of an old Metadata or asks one of them late.
+
+No answer is right for such a client. ListGroups does not say which brokers are being asked. Take nodes A and B, and a new node C that coordinates a group. One client asks A and B, and another all three.
+The first needs A or B to list the group. The second needs C not to, or it has the group twice. So the lists could not follow the coordinators. Two ways out were weighed, and not built:
+
+- A and B refuse for as long as Metadata may be old. That is ten minutes for Sarama, after every new node, for sound requests too.
+- The oldest node lists everything. Then a client whose Metadata is from a moment when that node was out of the brokers gets an empty list, which is worse. Tools would also show that node as every group's coordinator.

@@ -1,7 +1,5 @@
 # DescribeLogDirs left partitions out
 
-**This bug is narrowed, and still open** as `short-log-dirs`.
-
 **Who found it.** An independent test of clients.
 
 **How it showed.** In a rolling restart, Java's admin client got the sizes of some of a topic's partitions, and no error. While other topics were made and deleted, it got KAFKA_STORAGE_ERROR.
@@ -14,9 +12,12 @@
 
 **The test.** `TestLogDirsAwaitAPartitionThatHasNoOwnerOrFail`.
 
-**What is left.** A partition that moves between two nodes' answers can be in neither, since each answer is true when it is given.
-With the fix, the test that found it still got 3 short answers of 147 in a rolling restart. We take this for their cause, and did not trace them.
-`TestLogDirsHaveAPartitionThatMovesWhileTheyAreAskedFor` shows one node's part. Left to try: a node gives the error for some seconds after any partition that was asked for has changed owner.
+**The second fix.** A partition that moved between two nodes' answers could still be in neither, since each answer was true when it was given.
+With the first fix, the test that found it still got 3 short answers of 147 in a rolling restart. We take this for their cause, and did not trace them.
+A node now gives the error for 6 s after a partition that was asked for has left it. So does one that has just joined, for the partitions that it found elsewhere: a client repeats its request at a stopped node's address.
+`TestLogDirsAreWholeOrFailWhileLanesMove` had 7 short answers of 300 before, and `TestLogDirsOfANodeThatHasJustRestartedAreNotShort` failed too.
+
+That costs 6 s of errors after each move or start. A client that asks the nodes further apart than that has made separate calls, and each answer is of its own time. Two nodes may list one partition, as two replicas would.
 
 **A wrong step.** The wait first dropped its error whoever came to own the partition. An independent test then got 8 of 12 partitions with no error, in all 15 calls that waited, when a node lost the store.
 The error now stays if the partition goes to another node (`TestLogDirsFailIfAnAwaitedPartitionGoesToAnotherNode`).

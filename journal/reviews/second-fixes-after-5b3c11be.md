@@ -37,17 +37,14 @@ The one clear cost is the [milestone](../milestones.md), a put a second for each
 
 ## Leads that have no test yet
 
-- A Java member under KIP-848, with a pattern, read nothing of a topic that was made again for 30 s. That was shown, and not traced.
 - A crash before `declareNeeds` puts its key may look like an operator's waiver, so that the next owner drops real needs.
 - A peer of an earlier build vouches for a store whose clock is under a minute off.
 - With the store at 4.5 s, two nodes of three failed 8% of fetches, and none did on 96afc5a7. Quix's worst delay beside a transactional topic rose from 2.3 s to 5-7 s.
 - Sarama 1.62 with `Version` 2.1 stored 143 duplicates in one pause on crowded cores, against 5 before. That was not repeated.
 - An unfinished test of every API's cost, in commit 1bb3d7e3, fails for CreateTopics and both AlterConfigs.
-- An abandoned heartbeat seemed to fence a live KIP-848 member.
 - Transactions ended up to 12 s late, and retention ran late under failing gets and clock jumps.
 - librdkafka's admin `list_offsets` gave -1001 with no error when a node was killed. librdkafka once aborted on an assertion during a full restart.
 - A Connect source failed to fence its zombies in an outage of 12 s. A task of MirrorMaker 2 once died with "already flushing".
 - `kafka-topics --under-min-isr-partitions` lists a healthy topic that has `min.insync.replicas=2`.
 - `verify` passes a bucket that lacks an older `ids/` object of 5b3c11be's. `group describe` counts trimmed events as lag. `status` once took over 20 s in an outage.
-- A commit's metadata that is not UTF-8 fails Python clients that ask for that group's offsets.
 - In two runs of four on crowded cores, a trial that sends plain appends through each of three secured nodes in turn did not get going: one node answered NOT_LEADER for 30 s, and the other run timed out. 96afc5a7 passed four of four, and 5b3c11be failed its one.

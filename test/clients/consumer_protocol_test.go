@@ -112,6 +112,24 @@ func TestConsumerProtocolFollowsAPatternToANewTopic(t *testing.T) {
 	r.stop(consumer)
 }
 
+func TestJavaFollowsAPatternToATopicThatIsMadeAgain(t *testing.T) {
+	r := newRig(t, 1)
+	consumer := r.startDriver("consumer", consumerProtocol(nil), func(config Config) (*Driver, error) {
+		config.Topic = "^" + r.name
+		return Java.StartConsumer(r.ctx, r.name, config)
+	})
+	r.waitToRead(r.produce(FranzGo, loadOf("old", 10), nil), consumer)
+	_, err := r.admin.DeleteTopic(r.ctx, r.name)
+	r.must(err)
+	r.waitFor("the old topic to be revoked", func() bool { return consumer.holds() == 0 })
+	_, err = r.admin.CreateTopic(r.ctx, 1, -1, nil, r.name)
+	r.must(err)
+	acks := r.produce(FranzGo, loadOf("new", 20), nil)
+	r.waitFor("the new topic's events", func() bool { return len(consumer.all(Event)) >= 30 })
+	r.waitToRead(acks, consumer)
+	r.stop(consumer)
+}
+
 func TestConsumerGroupCommandDescribesAConsumerProtocolGroup(t *testing.T) {
 	const command = "consumer.group.ConsumerGroupCommand"
 	r := newRig(t, 1)

@@ -13,7 +13,6 @@ import (
 	"github.com/twmb/franz-go/pkg/kgo"
 	"github.com/twmb/franz-go/pkg/kmsg"
 
-	"driftlog/test/known"
 	"driftlog/test/virtual"
 )
 
@@ -51,7 +50,7 @@ func TestAStoppingCoordinatorRefusesNoLeave(t *testing.T) {
 		close(stopping)
 		owner.Stop()
 		if leavers.Wait(); refused.Load() > 0 {
-			known.Shows(t, "leave-refused", "%d leaves get NOT_COORDINATOR", refused.Load())
+			t.Errorf("%d leaves get NOT_COORDINATOR", refused.Load())
 		}
 	})
 }

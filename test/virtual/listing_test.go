@@ -5,7 +5,9 @@ package virtual_test
 import (
 	"context"
 	"fmt"
+	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -164,7 +166,20 @@ func TestAListingHasTheGroupsThatMoveBetweenTwoNodesAnswers(t *testing.T) {
 			virtual.For(5*time.Second, owner.Freeze())
 			time.Sleep(2 * time.Second)
 		}); listed < listedNames {
-			known.Shows(t, "moved-while-listed", "the three lists have %d groups of %d", listed, listedNames)
+			t.Errorf("the three lists have %d groups of %d", listed, listedNames)
+		}
+	})
+}
+
+func TestAListingIsWholeThoughItsCoordinatorIsStoppedAndStartedInTheMiddle(t *testing.T) {
+	virtual.Run(t, func(t *testing.T, c *virtual.Cluster) {
+		if listed := listAround(t, c, func(owner *virtual.Node) {
+			owner.Stop()
+			time.Sleep(2 * time.Second)
+			owner.Restart()
+			time.Sleep(5 * time.Second)
+		}); listed != listedNames {
+			t.Errorf("the three lists have %d groups of %d", listed, listedNames)
 		}
 	})
 }
@@ -179,13 +194,104 @@ func TestAListingHasTheGroupsOfANodeThatItsClientHasNotHeardOf(t *testing.T) {
 		time.Sleep(time.Minute)
 		listed := map[string]bool{}
 		for _, n := range former {
-			listAt(t, c, c.Client(kgo.SeedBrokers(n.Address)).SeedBrokers()[0], listed)
+			listAt(t, c, c.Client(kgo.SeedBrokers(n.Address), asLibrdkafka).SeedBrokers()[0], listed)
 		}
 		if len(listed) < listedNames {
 			known.Shows(t, "moved-while-listed", "the two lists have %d groups of %d", len(listed), listedNames)
 		}
 		if listAt(t, c, c.Client(kgo.SeedBrokers(newcomer.Address)).SeedBrokers()[0], listed); len(listed) != listedNames {
 			t.Errorf("with the new node's list there are %d groups of %d", len(listed), listedNames)
+		}
+	})
+}
+
+var asLibrdkafka = kgo.SoftwareNameAndVersion("librdkafka", "2.16.1")
+
+// askThroughMoves asks three nodes again and again while lanes move to the newest. Each is asked a little after the last.
+// ask returns names, or false for an error. If no node gives one, the names must come to want.
+func askThroughMoves(t *testing.T, c *virtual.Cluster, want int, apart time.Duration, ask func(*kgo.Broker) ([]string, bool)) {
+	c.Nodes()[0].Stop()
+	time.Sleep(10 * time.Second)
+	newcomer := c.Start(1)[0]
+	nodes := append([]*virtual.Node{newcomer}, slices.DeleteFunc(c.Nodes(), func(n *virtual.Node) bool { return n == newcomer })...)
+	var rounds sync.WaitGroup
+	var whole atomic.Int32
+	for range 300 {
+		rounds.Go(func() {
+			names, answered := make([][]string, len(nodes)), make([]bool, len(nodes))
+			var askers sync.WaitGroup
+			for i, n := range nodes {
+				askers.Go(func() {
+					client := c.Client(kgo.SeedBrokers(n.Address), asLibrdkafka)
+					defer client.Close()
+					names[i], answered[i] = ask(client.SeedBrokers()[0])
+				})
+				time.Sleep(apart)
+			}
+			if askers.Wait(); slices.Contains(answered, false) {
+				return
+			}
+			whole.Add(1)
+			if got := slices.Compact(slices.Sorted(slices.Values(slices.Concat(names...)))); len(got) != want {
+				t.Errorf("the answers have %d names of %d", len(got), want)
+			}
+		})
+		time.Sleep(100 * time.Millisecond)
+	}
+	if rounds.Wait(); whole.Load() < 100 {
+		t.Errorf("only %d rounds had no error", whole.Load())
+	}
+}
+
+func TestAListingThatAsksAllNodesSideBySideIsWholeOrFailsWhileLanesMove(t *testing.T) {
+	virtual.Run(t, func(t *testing.T, c *virtual.Cluster) {
+		startListed(t, c)
+		askThroughMoves(t, c, listedNames, 100*time.Millisecond, func(broker *kgo.Broker) (names []string, ok bool) {
+			resp, err := kmsg.NewPtrListGroupsRequest().RequestWith(t.Context(), broker)
+			if err != nil {
+				return nil, false
+			}
+			for _, g := range resp.Groups {
+				names = append(names, g.Group)
+			}
+			return names, resp.ErrorCode == 0
+		})
+	})
+}
+
+func logDirAt(t *testing.T, broker *kgo.Broker) (partitions []string, ok bool) {
+	resp, err := kmsg.NewPtrDescribeLogDirsRequest().RequestWith(t.Context(), broker)
+	if err != nil {
+		return nil, false
+	}
+	for _, topic := range resp.Dirs[0].Topics {
+		for _, p := range topic.Partitions {
+			partitions = append(partitions, fmt.Sprint(topic.Topic, p.Partition))
+		}
+	}
+	return partitions, resp.Dirs[0].ErrorCode == 0
+}
+
+func TestLogDirsAreWholeOrFailWhileLanesMove(t *testing.T) {
+	virtual.Run(t, func(t *testing.T, c *virtual.Cluster) {
+		c.Start(3)
+		c.CreateTopic(orders, 12)
+		askThroughMoves(t, c, 12, time.Second, func(broker *kgo.Broker) ([]string, bool) { return logDirAt(t, broker) })
+	})
+}
+
+// The others have answered before the stop, and a client repeats its request at the owner's address until some node is there.
+func TestLogDirsOfANodeThatHasJustRestartedAreNotShort(t *testing.T) {
+	virtual.Run(t, func(t *testing.T, c *virtual.Cluster) {
+		c.Start(3, shapes["one-lane"])
+		c.CreateTopic(orders, 1)
+		owner := c.Owner(orders, 0)
+		owner.Stop()
+		time.Sleep(2 * time.Second)
+		owner.Restart()
+		time.Sleep(2 * time.Second)
+		if partitions, ok := logDirAt(t, c.Client(kgo.SeedBrokers(owner.Address)).SeedBrokers()[0]); ok && len(partitions) == 0 {
+			t.Error("it has no partition and no error")
 		}
 	})
 }

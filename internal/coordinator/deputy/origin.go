@@ -22,6 +22,8 @@ type Origin struct {
 	Gone <-chan struct{}
 	// Connection is set only for the requests that a tenant judges by it. At an owner it is on that node's clock.
 	Connection part.Connection
+	// Final says that the client will not repeat the request. A node passes such a one on even while it is stopping.
+	Final bool
 
 	mu               sync.Mutex
 	closed, passedOn bool
@@ -66,11 +68,13 @@ func (o *Origin) keep(release func()) {
 	}
 }
 
-// abandoned reports whether the client may have gone on without an answer.
-func (o *Origin) abandoned() bool {
+// abandoned reports whether the client may have gone on without an answer. A stopping node ends connections itself, and still answers on them.
+func (o *Origin) abandoned(stopping bool) bool {
 	select {
 	case <-o.Gone:
-		return true
+		if !stopping {
+			return true
+		}
 	default:
 	}
 	o.mu.Lock()

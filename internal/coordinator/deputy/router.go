@@ -26,6 +26,8 @@ type Config struct {
 	Self format.NodeID
 	// Serves reports whether this node may hold requests, and pass them to others.
 	Serves func() bool
+	// Stopping reports whether it is leaving its work to other nodes. It is asked only about a request that is [Origin.Final].
+	Stopping func() bool
 	// Open reports whether a shard is open on this node.
 	Open func(format.Shard) bool
 	// Owner is nil unless some node is known to have the shard.
@@ -113,6 +115,13 @@ func (r *Router) Takes(shard format.Shard) bool {
 	return len(q.held) > 0 || !q.mayUse(nil) || !r.config.Open(shard) && r.config.Serves()
 }
 
+// TakesFrom is Takes for a request that may be [Origin.Final].
+func (r *Router) TakesFrom(origin *Origin, shard format.Shard) bool {
+	return r.Takes(shard) || r != nil && r.outlastsStop(origin) && !r.config.Open(shard)
+}
+
+func (r *Router) outlastsStop(origin *Origin) bool { return origin.Final && r.config.Stopping() }
+
 // Pass does not wait. answer is called once, with the tenant's answer or a *kerr.Error, and must not wait either.
 func (r *Router) Pass(shard format.Shard, origin *Origin, body []byte, answer func([]byte, error)) {
 	const errandBytes = 512
@@ -172,8 +181,8 @@ func (r *Router) advance(q *queue) {
 // dispatch reports false if the request has to wait. The owner's time that it is sent with
 // is from before the look at its permit, so a pause after that look uses up its life.
 func (r *Router) dispatch(q *queue, e *errand) bool {
-	open := r.config.Open(e.shard)
-	if e.origin.abandoned() || time.Since(e.arrivedAt) > HoldFor || !open && !r.config.Serves() {
+	open, stopping := r.config.Open(e.shard), r.outlastsStop(e.origin)
+	if e.origin.abandoned(stopping) || time.Since(e.arrivedAt) > HoldFor || !open && !stopping && !r.config.Serves() {
 		e.refuse()
 		return true
 	}

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kerr"
-	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"driftlog/internal/coordinator/shard"
 )
@@ -188,7 +187,7 @@ func (c *classic) joinRestarted(r JoinRequest, ticket shard.Ticket) error {
 	if c.leader == old.id {
 		c.leader = member.id
 	}
-	if c.phase != stable || c.electProtocol() != c.protocol || c.owesARound(old) {
+	if c.phase != stable || c.electProtocol() != c.protocol || c.needsARound(old, member) {
 		c.awaitGeneration(member, ticket)
 		return nil
 	}
@@ -201,29 +200,6 @@ func (c *classic) joinRestarted(r JoinRequest, ticket shard.Ticket) error {
 	}
 	c.machine.answer(ticket, joined)
 	return nil
-}
-
-// owesARound says that a member gave up partitions for this generation, and nobody was assigned them. That is the first round of a
-// cooperative rebalance. Only that member would ask for the second, and after a restart it no longer knows.
-func (c *classic) owesARound(member *classicMember) bool {
-	var subscription kmsg.ConsumerMemberMetadata
-	i := slices.IndexFunc(member.protocols, func(p Protocol) bool { return p.Name == c.protocol })
-	if c.protocolType != consumerProtocolType || i < 0 || subscription.ReadFrom(member.protocols[i].Metadata) != nil {
-		return false
-	}
-	unassigned := ownedIn(&subscription)
-	for _, other := range c.members {
-		var assignment kmsg.ConsumerMemberAssignment
-		if len(unassigned) == 0 || assignment.ReadFrom(other.assignment) != nil {
-			continue
-		}
-		for _, assigned := range assignment.Topics {
-			for _, index := range assigned.Partitions {
-				delete(unassigned, namedPartition{assigned.Topic, index})
-			}
-		}
-	}
-	return len(unassigned) > 0
 }
 
 // replace puts a member in another's place, whose waiting requests get an error.

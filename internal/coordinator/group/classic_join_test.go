@@ -18,6 +18,7 @@ func TestAStaticMemberThatRestartsBetweenCooperativeRoundsBringsOnTheSecond(t *t
 	}
 	for want, ofOther := range map[string][]byte{"PreparingRebalance": assignment(), "Stable": assignment(1)} {
 		r := newRig(t)
+		r.topics.delete("payments") // so that only what the member owned can call for a round
 		request := joinRequest(Identity{Instance: "a"})
 		request.Protocols[0].Metadata = (&kmsg.ConsumerMemberMetadata{
 			Version: 1, Topics: []string{"payments"},

@@ -23,6 +23,7 @@ const (
 
 	// revocationPatience is how long a member may be silent about a partition that it is to give up, and may never have heard of.
 	// It is then asked, by an error. claimPatience is for one that can be told of the partition again instead, which does no harm.
+	// It is also for a deleted topic, which a client cannot take if it has yet to look it up.
 	revocationPatience = 15 * time.Second
 	claimPatience      = 2 * ConsumerHeartbeatInterval
 )
@@ -43,6 +44,8 @@ type consumer struct {
 	// matches remembers the names that each pattern matched while matchedAt was the newest topic.
 	matches   map[string]matching
 	matchedAt format.TopicID
+	// provisional says that the targets were set while some pattern had yet to be matched.
+	provisional bool
 }
 
 // holdings has each partition that is assigned to some member, or still to be revoked by one, with the epoch at which that member was given it.
@@ -71,6 +74,9 @@ type consumerMember struct {
 	// informed says that it has told this owner that it owns just what it is assigned. An answer can be lost,
 	// and a client does not say so, so until then every answer has the assignment. It is not stored.
 	informed bool
+	// lostNothing says that it still holds all that it has held since its client last showed its epoch. It is not stored.
+	lostNothing bool
+	heardOn     heardOn
 	// noticesRevocation says that its client last claimed a partition that it is now to give up, and so will acknowledge that.
 	// Any other is prompted at askAt, which is zero unless it is revoking. Neither is stored.
 	noticesRevocation bool
@@ -129,14 +135,10 @@ func (c *consumer) activeMember(from Identity) (*consumerMember, error) {
 	return member, nil
 }
 
-func (member *consumerMember) mayHaveEpoch(epoch int32) bool {
-	return epoch > JoinEpoch && member.epoch != AwayEpoch && (epoch == member.epoch || epoch == member.previousEpoch)
-}
-
 func (c *consumer) subscribedTopics() (map[string]bool, error) {
 	names := map[string]bool{}
 	for _, member := range c.members {
-		for _, name := range c.topicNames(member.subscription) {
+		for _, name := range c.knownNames(member) {
 			names[name] = true
 		}
 	}
@@ -222,13 +224,14 @@ func (c *consumer) tick() {
 // retarget starts a new epoch.
 func (c *consumer) retarget() {
 	c.checkTopics()
+	c.provisional = len(c.unmatchedPatterns()) > 0
 	c.nextGeneration()
 	c.save()
 	members := sortedValues(c.members)
 	claims := make([]claim, len(members))
 	for i, member := range members {
 		claims[i] = claim{instance: member.instance, previous: member.target}
-		for _, name := range c.topicNames(member.subscription) {
+		for _, name := range c.knownNames(member) {
 			if topic, exists := c.topics[name]; exists {
 				claims[i].topics = append(claims[i].topics, topic)
 			}

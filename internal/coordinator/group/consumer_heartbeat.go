@@ -9,6 +9,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kerr"
 
 	"driftlog/internal/coordinator/shard"
+	"driftlog/internal/log/part"
 )
 
 // Member epochs with a meaning of their own.
@@ -40,6 +41,9 @@ type ConsumerHeartbeatRequest struct {
 	Pattern          *string // RE2, for whole names; empty for none
 	Assignor         string
 	Owned            *Assignment
+
+	// connection is zero if it is not known.
+	connection part.Connection
 }
 
 // Standing tells a member its epoch, and its assignment if that may be news.
@@ -61,6 +65,11 @@ func (r ConsumerHeartbeatRequest) apply(m *machine, ticket shard.Ticket) error {
 			return kerr.GroupIDNotFound // as Kafka says when it does not migrate live groups
 		}
 		c = newConsumer(g)
+	}
+	if member := c.members[r.From.Member]; member != nil && r.From.Generation >= JoinEpoch { // Java does not repeat a leave
+		if err := member.heardOn.admit(r.connection); err != nil {
+			return err
+		}
 	}
 	if r.From.Generation == JoinEpoch {
 		return c.join(r, ticket)
@@ -102,7 +111,7 @@ func (c *consumer) join(r ConsumerHeartbeatRequest, ticket shard.Ticket) error {
 	if err != nil {
 		return err
 	}
-	member := &consumerMember{id: r.From.Member, instance: r.From.Instance}
+	member := &consumerMember{id: r.From.Member, instance: r.From.Instance, heardOn: heardOn{last: r.connection}}
 	if member.id == "" { // version 0 leaves it to the coordinator
 		member.id = c.machine.newMemberID(r.Client.ID)
 	}
@@ -154,12 +163,7 @@ func (c *consumer) leave(member *consumerMember, epoch int32, ticket shard.Ticke
 }
 
 func (c *consumer) heartbeat(member *consumerMember, r ConsumerHeartbeatRequest, ticket shard.Ticket) error {
-	if !member.mayHaveEpoch(r.From.Generation) {
-		return kerr.FencedMemberEpoch
-	}
-	// A client that missed its new epoch may go on, if it owns nothing that is now another's.
-	if r.From.Generation != member.epoch &&
-		(r.Owned == nil || len(r.Owned.without(member.assigned).without(member.revoking)) > 0) {
+	if !c.mayGoOn(member, r.From.Generation, r.Owned) {
 		return kerr.FencedMemberEpoch
 	}
 	member.restartSession()
@@ -217,7 +221,7 @@ func (c *consumer) mayHaveMissedRevocation(member *consumerMember, owned *Assign
 	switch now := c.machine.now; {
 	case len(member.revoking) == 0 || member.noticesRevocation:
 		member.askAt = 0
-	case member.askAt == 0 && c.mayYetClaim(member, member.revoking):
+	case member.askAt == 0 && (c.mayYetClaim(member, member.revoking) || slices.ContainsFunc(member.revoking, c.inUnknownTopic)):
 		member.askAt = now + claimPatience
 	case member.askAt == 0:
 		member.askAt = now + revocationPatience
@@ -226,6 +230,10 @@ func (c *consumer) mayHaveMissedRevocation(member *consumerMember, owned *Assign
 		return true
 	}
 	return false
+}
+
+func (c *consumer) inUnknownTopic(p TopicPartition) bool {
+	return c.machine.topics.TopicByUUID(p.Topic) == nil
 }
 
 // mayYetClaim is false of partitions whose topics are gone, or which the member has stopped reading.
@@ -299,7 +307,7 @@ func (c *consumer) update(member *consumerMember, r ConsumerHeartbeatRequest) (e
 
 // advance reconciles a member and replies.
 func (c *consumer) advance(member *consumerMember, r ConsumerHeartbeatRequest, ticket shard.Ticket) {
-	assigned := member.assigned
+	assigned, revoking, current := member.assigned, member.revoking, r.From.Generation == member.epoch
 	if c.mayBeAboutToTake(member, r) {
 		c.giveBack(member)
 	} else {
@@ -316,6 +324,7 @@ func (c *consumer) advance(member *consumerMember, r ConsumerHeartbeatRequest, t
 	if newEpoch {
 		member.previousEpoch = r.From.Generation
 	}
+	member.lostNothing = (current || member.lostNothing) && !slices.ContainsFunc(slices.Concat(assigned, revoking), c.held.free)
 	c.saveMember(member)
 
 	if r.From.Generation == JoinEpoch || !slices.Equal(assigned, member.assigned) {

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"driftlog/internal/format"
+	"driftlog/internal/log/part"
 )
 
 // A terseClient says what it owns once, when its application has taken an assignment, and otherwise only after an error.
@@ -25,6 +26,10 @@ type terseClient struct {
 	taking      *Assignment
 
 	hasNews, owesAck, owesTopics, owesAll bool
+
+	connection part.Connection
+	// abandoned delivers a heartbeat that it gave up on, with the connection that it had then.
+	abandoned func()
 }
 
 func (c *terseClient) reads(p TopicPartition) bool {
@@ -63,8 +68,10 @@ type crowd struct {
 	*rig
 	random  *rand.Rand
 	clients []*terseClient
-	joins   int
 	trace   []string
+
+	joins, connections     int
+	topicsChange, abandons bool
 }
 
 func (w *crowd) fail(format string, args ...any) {
@@ -92,7 +99,7 @@ func brief(a *Assignment) string {
 func (w *crowd) beat(c *terseClient, answerIsLost bool) {
 	defer w.wantFenced(c.Member)()
 	request := c.request()
-	standing, err := outcome(w.rig, w.ConsumerHeartbeat(request))
+	standing, err := outcome(w.rig, w.over(c.connection).ConsumerHeartbeat(request))
 	news := standing.Assignment != nil && !slices.Equal(*standing.Assignment, c.told)
 	if news || request.Owned != nil || request.Topics != nil || err != nil || c.Generation < 0 {
 		w.trace = append(w.trace, fmt.Sprintln(w.machine().now, c.Identity, request.Topics, "owns", brief(request.Owned), "is told", brief(standing.Assignment), err, "lost:", answerIsLost))
@@ -120,7 +127,7 @@ func (w *crowd) wantFenced(id string) (check func()) {
 	return func() {
 		_, has := standing()
 		for _, p := range had.without(has) {
-			lost := format.Partition{Topic: w.topics.TopicByUUID(p.Topic).ID, Index: p.Index}
+			lost := format.Partition{Topic: format.TopicID(p.Topic[0]), Index: p.Index}
 			if _, err := outcome(w.rig, w.commit(Identity{Member: id, Generation: epoch}, lost, 1)); err == nil {
 				w.fail("%s still commits in %v with epoch %d", id, lost, epoch)
 			}
@@ -131,6 +138,7 @@ func (w *crowd) wantFenced(id string) (check func()) {
 func (w *crowd) join(instance string) {
 	w.joins++
 	c := &terseClient{Identity: Identity{Instance: instance}, topics: w.someTopics(), slow: w.oneIn(2), skipsReturns: w.oneIn(2), overlaps: w.oneIn(2), owesAll: true}
+	c.connection = w.connect()
 	c.Member = fmt.Sprintf("%d(slow=%t,skips=%t,overlaps=%t)", w.joins, c.slow, c.skipsReturns, c.overlaps)
 	w.clients = append(w.clients, c)
 	w.beat(c, false)
@@ -145,6 +153,39 @@ func (w *crowd) leave(c *terseClient) {
 	w.beat(c, false)
 }
 
+func (w *crowd) connect() part.Connection {
+	w.connections++
+	return nthConnection(w.connections)
+}
+
+func (w *crowd) abandon(c *terseClient) {
+	request, old := c.request(), c.connection
+	c.connection, c.owesAll = w.connect(), true
+	c.abandoned = func() {
+		_, err := outcome(w.rig, w.over(old).ConsumerHeartbeat(request))
+		w.trace = append(w.trace, fmt.Sprintln("abandoned:", request.From, request.Topics, "owns", brief(request.Owned), err))
+		c.abandoned = nil
+	}
+}
+
+// changeTopic grows one, deletes it, or makes it again.
+func (w *crowd) changeTopic() {
+	name := w.someTopics()[0]
+	if topic := w.topics.TopicByName(name); topic != nil && w.oneIn(2) {
+		topic.Lanes = append(topic.Lanes, 0)
+	} else if w.topics.delete(name); topic == nil || w.oneIn(2) {
+		w.topics.create(name, 1+w.random.IntN(4))
+	}
+	w.trace = append(w.trace, fmt.Sprintln(name, "is now", w.topics.TopicByName(name)))
+}
+
+// readsOnlyWhatExists is false while a client has a partition of a deleted topic.
+func (w *crowd) readsOnlyWhatExists() bool {
+	return !slices.ContainsFunc(w.clients, func(c *terseClient) bool {
+		return slices.ContainsFunc(c.owned, func(p TopicPartition) bool { return w.topics.TopicByUUID(p.Topic) == nil })
+	})
+}
+
 func (w *crowd) step(faults bool) {
 	if len(w.clients) == 0 || len(w.clients) < 5 && w.oneIn(12) {
 		w.join([]string{"", fmt.Sprint("till-", w.joins)}[w.random.IntN(2)])
@@ -157,7 +198,16 @@ func (w *crowd) step(faults bool) {
 		c.topics, c.owesTopics = w.someTopics(), true
 	case faults && w.oneIn(40):
 		w.takeOver()
+		for _, c := range w.clients {
+			c.abandoned = nil // it went to the last owner
+		}
 		w.trace = append(w.trace, "takeover\n")
+	case w.topicsChange && w.oneIn(15):
+		w.changeTopic()
+	case c.abandoned != nil && w.oneIn(8):
+		c.abandoned()
+	case w.abandons && w.oneIn(10):
+		w.abandon(c)
 	case w.oneIn(10):
 		w.pass(maxTickGap)
 	case w.oneIn(2):
@@ -169,7 +219,7 @@ func (w *crowd) step(faults bool) {
 
 // settled fails if two clients read one partition.
 func (w *crowd) settled() bool {
-	settled := true
+	settled := w.readsOnlyWhatExists()
 	for _, topic := range w.topics.AllTopics() {
 		wanted := slices.ContainsFunc(w.clients, func(c *terseClient) bool { return slices.Contains(c.topics, topic.Name) })
 		for index := range topic.Partitions() {
@@ -184,11 +234,12 @@ func (w *crowd) settled() bool {
 }
 
 func TestAGroupSettlesWithNoTimeoutWhateverTheOrderOfJoinsLeavesAndAcknowledgements(t *testing.T) {
-	const seeds, limit = 2000, revocationPatience - ConsumerHeartbeatInterval // which is less than any timeout
+	const seeds, limit = 8000, revocationPatience - ConsumerHeartbeatInterval // which is less than any timeout
 	for seed := range uint64(seeds) {
 		w := &crowd{rig: newRig(t), random: rand.New(rand.NewPCG(seed, 0))}
 		w.topics.create("refunds", 2)
-		faults := seed%2 == 1
+		faults, quarter := seed%2 == 1, seed/(seeds/4)
+		w.topicsChange, w.abandons = quarter%2 == 1, quarter >= 2
 		for range 1 + w.random.IntN(200) {
 			w.step(faults)
 			w.settled()

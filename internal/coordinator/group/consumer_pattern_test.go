@@ -9,8 +9,6 @@ import (
 	"testing"
 
 	"github.com/twmb/franz-go/pkg/kerr"
-
-	"driftlog/test/known"
 )
 
 func TestAPatternMatchesWhatPackageRegexpWould(t *testing.T) {
@@ -94,8 +92,43 @@ func TestANewCoordinatorMatchesOnlyAFewPatternsInOneTurn(t *testing.T) {
 	r.takeOver()
 	matched := func() int { return len(r.machine().groups[testGroup].membership.(*consumer).matches) }
 	for before, end := 0, r.storeTime.Add(2*ConsumerHeartbeatInterval); r.storeTime.Before(end); before = matched() {
-		if r.pass(maxTickGap); matched()-before == members {
-			known.Shows(t, "costly-patterns", "it matched %d", members)
+		if r.pass(maxTickGap); matched()-before > 4 {
+			t.Errorf("it matched %d", matched()-before)
 		}
 	}
+}
+
+func TestMembersWhosePatternsANewCoordinatorHasYetToMatchKeepTheirPartitionsAndThenShareALeavers(t *testing.T) {
+	const members = 24
+	r := newRig(t)
+	r.topics.create("refunds", 1)
+	var readers []*reader
+	owned := func() (all Assignment) {
+		for _, c := range slices.Repeat(readers, 3) {
+			had := c.owned
+			if c.beat(); len(had.without(c.owned)) > 0 {
+				t.Fatalf("%s had %v, and has %v", c.Member, had, c.owned)
+			}
+			all = append(all, c.owned...)
+		}
+		return NewAssignment(all)
+	}
+	leaver := r.newReader("leaver")
+	leaver.pattern = new("refunds")
+	leaver.beat()
+	for i := range members {
+		c := r.newReader(fmt.Sprintf("reader%02d", i))
+		if c.pattern = new(r.topics.create(c.Member, 1).Name); i == members-1 {
+			*c.pattern += "|refunds"
+		}
+		readers = append(readers, c)
+	}
+	wantEqual(r, len(owned()), members)
+
+	r.takeOver()
+	leaver.Generation = LeaveEpoch
+	answer(r, leaver.sendBare())
+	owned()
+	r.pass(ConsumerHeartbeatInterval)
+	wantEqual(r, len(owned()), members+1)
 }

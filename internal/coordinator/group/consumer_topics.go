@@ -68,6 +68,48 @@ func (c *consumer) topicNames(s subscription) []string {
 	return sortedSet(slices.Concat(s.names, c.matched(s.pattern).names))
 }
 
+// patternsAtOnce is how many a group takes through all topics in one turn. Any other waits for a later one, or its member's heartbeat.
+const patternsAtOnce = 2
+
+func (c *consumer) unmatched(s subscription) bool {
+	_, known := c.matches[s.pattern]
+	return s.pattern != "" && !s.screened && !known
+}
+
+func (c *consumer) unmatchedPatterns() (patterns []string) {
+	for _, member := range c.members {
+		if c.unmatched(member.subscription) {
+			patterns = append(patterns, member.pattern)
+		}
+	}
+	return sortedSet(patterns)
+}
+
+// knownNames is topicNames for work on the whole group. A pattern that has yet to be matched stands for the topics of its member's target.
+func (c *consumer) knownNames(member *consumerMember) []string {
+	if !c.unmatched(member.subscription) {
+		return c.topicNames(member.subscription)
+	}
+	names := slices.Clone(member.names)
+	for _, of := range member.target.ByTopic() {
+		names = append(names, c.nameOf(of.Topic))
+	}
+	return sortedSet(names)
+}
+
+// nameOf also knows the group's topics that this node's catalog has not reached.
+func (c *consumer) nameOf(uuid [16]byte) string {
+	if topic := c.machine.topics.TopicByUUID(uuid); topic != nil {
+		return topic.Name
+	}
+	for name, shape := range c.topics {
+		if shape.uuid == uuid {
+			return name
+		}
+	}
+	return ""
+}
+
 // screen narrows a pattern to what its member may see now.
 func (c *consumer) screen(s subscription, r ConsumerHeartbeatRequest) subscription {
 	now := screening{s.pattern, c.matchedAt, r.Sight}
@@ -165,6 +207,10 @@ type topicShape struct {
 func (c *consumer) checkTopics() bool {
 	c.nextTopicCheck = c.after(ConsumerHeartbeatInterval)
 	c.updateMatches()
+	unmatched := c.unmatchedPatterns()
+	for _, pattern := range unmatched[:min(len(unmatched), patternsAtOnce)] {
+		c.matched(pattern)
+	}
 	names, _ := c.subscribedTopics()
 	topics := map[string]topicShape{}
 	for name := range names {
@@ -179,7 +225,7 @@ func (c *consumer) checkTopics() bool {
 			return !names[name] || c.machine.topics.TopicDeleted(shape.id)
 		})
 	}
-	changed := !maps.Equal(topics, c.topics)
+	changed := !maps.Equal(topics, c.topics) || c.provisional && len(unmatched) <= patternsAtOnce
 	c.machine.state.Hold(assignmentBytes(topics) - assignmentBytes(c.topics))
 	c.topics = topics
 	return changed

@@ -178,7 +178,7 @@ func ask[Answer any](c *Coordinator, group string, request Request) shard.Pendin
 }
 
 func askShard[Answer any](c *Coordinator, id format.Shard, request Request) shard.Pending[Answer] {
-	if c.config.Deputy.Takes(id) {
+	if c.config.Deputy.TakesFrom(c.origin, id) {
 		return deputy.Ask[Answer](c.config.Deputy, id, c.origin, encodeRequest(request))
 	}
 	return askHere[Answer](c, id, request)
@@ -186,9 +186,11 @@ func askShard[Answer any](c *Coordinator, id format.Shard, request Request) shar
 
 func askHere[Answer any](c *Coordinator, id format.Shard, request Request) shard.Pending[Answer] {
 	origin := c.origin
-	if beat, is := request.(ConsumerHeartbeatRequest); is && origin.Caller != auth.Unrestricted {
-		beat.MaySee = func(topic string) bool { return origin.Caller.Allows(auth.Describe, auth.Topic(topic)) }
-		beat.Sight = origin.Caller.Rights()
+	if beat, is := request.(ConsumerHeartbeatRequest); is {
+		if beat.connection = origin.Connection; origin.Caller != auth.Unrestricted {
+			beat.MaySee = func(topic string) bool { return origin.Caller.Allows(auth.Describe, auth.Topic(topic)) }
+			beat.Sight = origin.Caller.Rights()
+		}
 		request = beat
 	}
 	if commit, is := request.(CommitRequest); is {

@@ -31,6 +31,8 @@ type Routes interface {
 	Brokers() []wire.Broker
 	// Leader is the owner of a partition's lane. If no live one is known, only the epoch is set.
 	Leader(p format.Partition) (owner wire.Broker, leaderEpoch int32, ok bool)
+	// JustLeft reports whether this node, or an earlier one at its address, may have owned a partition in the last few seconds.
+	JustLeft(p format.Partition) bool
 	// Server is Leader for Metadata. If a partition has had no owner for too long, it is a node that serves its readers.
 	Server(topic *catalog.Topic, index int32) (server wire.Broker, leaderEpoch int32, ok bool)
 	// Interim is for Metadata too. It is a node that holds a partition's appends while a move or a hand-over leaves it no owner.
@@ -109,7 +111,7 @@ func (s *Server) metadata(ctx context.Context, req *kmsg.MetadataRequest) (respo
 
 func (s *Server) describeRoutes(ctx context.Context, req *kmsg.MetadataRequest, topics []foundTopic, onlyOwners bool) kmsg.Response {
 	c := connOf(ctx)
-	resp := metadataReply{MetadataResponse: kmsg.NewPtrMetadataResponse(), topics: make([]listedTopic, len(topics))}
+	resp := metadataReply{MetadataResponse: kmsg.NewPtrMetadataResponse(), topics: make([]listedTopic, len(topics)), noNullNames: c.client.FailsOnNullNames()}
 	query := steer.MetadataQuery{Request: callOf(ctx).request(), Body: req, Topics: len(topics), OnlyOwners: onlyOwners}
 	cluster := c.route.Metadata(query, func(leaders steer.Leaders) (replicas []wire.Broker) {
 		resp.shared = leaders.SameForAll()

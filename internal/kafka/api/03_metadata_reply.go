@@ -119,7 +119,8 @@ type metadataReply struct {
 	*kmsg.MetadataResponse
 	topics []listedTopic
 	// shared says that other replies have the same partitions, so they take none of this one's memory.
-	shared bool
+	shared      bool
+	noNullNames bool
 }
 
 type listedTopic struct {
@@ -186,7 +187,7 @@ func (r metadataReply) encodeTopic(e *wire.Encoder, t listedTopic, splices []tra
 		code, id = 0, t.topic.UUID
 	}
 	e.Int16(code)
-	if t.topic == nil && t.ref.ByID && r.Version >= 12 {
+	if t.topic == nil && t.ref.ByID && r.Version >= 12 && !r.noNullNames {
 		e.TextLength(-1)
 	} else {
 		e.Text(t.name())

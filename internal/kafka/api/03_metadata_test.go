@@ -87,6 +87,17 @@ func TestMetadataReadsTheCatalogBeforeItDeniesATopic(t *testing.T) {
 	expectCode(t, "absent", topics[1].ErrorCode, kerr.UnknownTopicID)
 }
 
+func TestJavaGetsNoNullNameForAnUnknownTopicID(t *testing.T) {
+	s := startTCP(t)
+	byID := &kmsg.MetadataRequest{Version: 12, Topics: []kmsg.MetadataRequestTopic{{TopicID: fakeUUID("absent")}}}
+	for software, wantsNull := range map[string]bool{"apache-kafka-java": false, "librdkafka": true} {
+		topic := ask[*kmsg.MetadataResponse](s.dialGreeting(software), byID).Topics[0]
+		if expectCode(t, software, topic.ErrorCode, kerr.UnknownTopicID); (topic.Topic == nil) != wantsNull {
+			t.Errorf("%s gets %+v", software, topic)
+		}
+	}
+}
+
 func TestMetadataWaitsForANewOwnerAndListsIt(t *testing.T) {
 	s := startTCP(t)
 	s.fake.change(func() { s.fake.moved[events(1)] = true })

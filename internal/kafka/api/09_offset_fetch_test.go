@@ -47,3 +47,17 @@ func TestLibrdkafkaWaitsLongerForAHeartbeatThanThatWaitsForTheStore(t *testing.T
 		}
 	}
 }
+
+func TestMetadataThatIsNotTextIsReplacedOnlyForClientsThatWouldFailOnIt(t *testing.T) {
+	const latin1, replaced = "caf\xe9", "caf\uFFFD"
+	s := startWithGroups(t)
+	ask[*kmsg.OffsetCommitResponse](s.dial(), &kmsg.OffsetCommitRequest{Version: 7, Group: ledger, Generation: -1, Topics: []kmsg.OffsetCommitRequestTopic{
+		{Topic: "events", Partitions: []kmsg.OffsetCommitRequestTopicPartition{{Offset: 7, Metadata: new(latin1)}}},
+	}})
+	for software, want := range map[string]string{"confluent-kafka-python": replaced, "kafka-python": replaced, "": replaced, "librdkafka": latin1, "kgo": latin1, "sarama": latin1} {
+		p := ask[*kmsg.OffsetFetchResponse](s.dialGreeting(software), &kmsg.OffsetFetchRequest{Version: 3, Group: ledger}).Topics[0].Partitions[0]
+		if *p.Metadata != want || p.Offset != 7 {
+			t.Errorf("%q gets offset %d with %q", software, p.Offset, *p.Metadata)
+		}
+	}
+}

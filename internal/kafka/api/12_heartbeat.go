@@ -12,12 +12,20 @@ import (
 	"driftlog/internal/coordinator/group"
 )
 
-// maxHeartbeatDelay is how long other requests may count as a group member's heartbeats.
-const maxHeartbeatDelay = 5 * time.Minute
+const (
+	// maxHeartbeatDelay is how long other requests may count as a group member's heartbeats.
+	maxHeartbeatDelay = 5 * time.Minute
+	// minLull is longer than a distant or busy client takes from one answer to its next question.
+	minLull = 1500 * time.Millisecond
+	// maxLulls is more than Sarama's time between heartbeats. One that has had so long to be sent was not waiting in line.
+	maxLulls = 5 * time.Second
+)
 
 type acceptedHeartbeat struct {
 	request group.HeartbeatRequest
 	at      instant
+	// lulls adds up the longer times since then in which the connection had no request.
+	lulls time.Duration
 }
 
 func (s *Server) heartbeat(c *call, req *kmsg.HeartbeatRequest) {
@@ -35,7 +43,7 @@ func (s *Server) heartbeat(c *call, req *kmsg.HeartbeatRequest) {
 	pending := ifAllowed(c.caller(), auth.Read, req.Group, c.groups().Heartbeat, once)
 	replyWhenStored(s, c, pending, func(_ struct{}, err error) kmsg.Response {
 		if err == nil {
-			c.conn.lastHeartbeat.Store(&acceptedHeartbeat{beat, s.now()})
+			c.conn.lastHeartbeat.Store(&acceptedHeartbeat{request: beat, at: s.now()})
 		}
 		return &kmsg.HeartbeatResponse{ErrorCode: c.conn.client.HeartbeatCode(c.conn.coordinatorError(err))}
 	})
@@ -50,8 +58,12 @@ func (s *Server) heartbeat(c *call, req *kmsg.HeartbeatRequest) {
 func asHeartbeat(h handler) handler {
 	return handler{cost: h.cost, start: func(s *Server, c *call, body []byte) error {
 		if last := c.conn.lastHeartbeat.Load(); last != nil && s.now()-last.at < maxHeartbeatDelay && c.conn.client.MayHoldUpHeartbeat() {
-			// The member gets any news from its next real one.
-			ifAllowed(c.caller(), auth.Read, last.request.Group, c.groups().Heartbeat, last.request)
+			if lull := c.conn.Lull(); lull > minLull {
+				last.lulls += lull
+			}
+			if last.lulls < maxLulls { // the member gets any news from its next real one
+				ifAllowed(c.caller(), auth.Read, last.request.Group, c.groups().Heartbeat, last.request)
+			}
 		}
 		return h.start(s, c, body)
 	}}

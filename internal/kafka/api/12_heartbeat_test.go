@@ -49,7 +49,13 @@ func TestQuestionsKeepAliveOnlyAMemberWhoseHeartbeatsWaitBehindThem(t *testing.T
 }
 
 func TestASaramaMemberThatHasStoppedIsGoneThoughItsClientAsksForCommits(t *testing.T) {
-	if code := heartbeatAfterAsking(t, "sarama", 5*time.Second); code == 0 {
+	for _, interval := range []time.Duration{2 * time.Second, 5 * time.Second} {
+		expectCode(t, interval, heartbeatAfterAsking(t, "sarama", interval), kerr.UnknownMemberID)
+	}
+}
+
+func TestASaramaMemberThatHasStoppedIsGoneThoughItsClientNeverStopsAsking(t *testing.T) {
+	if code := heartbeatAfterAsking(t, "sarama", time.Second); code == 0 {
 		known.Shows(t, "sarama-kept-alive", "it is a member two sessions after its last heartbeat")
 	} else {
 		expectCode(t, "its heartbeat", code, kerr.UnknownMemberID)

@@ -3,10 +3,14 @@
 package api
 
 import (
+	"errors"
+
+	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"driftlog/internal/auth"
 	"driftlog/internal/coordinator/group"
+	"driftlog/internal/coordinator/shard"
 	"driftlog/internal/kafka/compat"
 )
 
@@ -22,7 +26,7 @@ func (s *Server) leaveGroup(c *call, req *kmsg.LeaveGroupRequest) {
 		leave.Members = append(leave.Members, identity(member.MemberID, member.InstanceID, group.NoGeneration))
 	}
 	c.RaiseCharge(c.Charged() + footprintOf(req).weight())
-	pending := ifAllowed(c.caller(), auth.Read, req.Group, c.groups().Leave, leave)
+	pending := ifAllowed(c.caller(), auth.Read, req.Group, asLeave(c, c.groups().Leave), leave)
 	replyWhenStored(s, c, pending, func(errs []error, err error) kmsg.Response {
 		if err == nil && req.Version < manyLeaversVersion {
 			err = errs[0]
@@ -35,4 +39,25 @@ func (s *Server) leaveGroup(c *call, req *kmsg.LeaveGroupRequest) {
 		}
 		return resp
 	})
+}
+
+// asLeave sees a member's leave through a change of owner, since clients do not repeat one. If its shard closes
+// with it in hand, it goes to the next owner, even from a node that is stopping.
+func asLeave[Request, Answer any](c *call, ask func(Request) shard.Pending[Answer]) func(Request) shard.Pending[Answer] {
+	c.shardOrigin().Final = true
+	c.RaiseCharge(c.Charged() + goroutineBytes)
+	return func(leave Request) shard.Pending[Answer] {
+		first := ask(leave)
+		pending, reply := shard.Expect[Answer]()
+		ctx, cancel := c.conn.storeContext()
+		go func() {
+			defer cancel()
+			answer, err := first.Wait(ctx)
+			if errors.Is(err, kerr.NotCoordinator) && ctx.Err() == nil {
+				answer, err = ask(leave).Wait(ctx)
+			}
+			reply(answer, err)
+		}()
+		return pending
+	}
 }

@@ -44,7 +44,7 @@ func (s *Server) describeLogDirs(ctx context.Context, req *kmsg.DescribeLogDirsR
 }
 
 // logDir has an error if a partition would be in no node's answer, or the sum of the others would pass for the total.
-// That holds too for one that an earlier try awaited, and that has gone to another node, which may have answered already.
+// That holds too for one that was just now here, or that an earlier try awaited, and that has gone to another node, which may have answered already.
 func (s *Server) logDir(ctx context.Context, finder *topicFinder, req *kmsg.DescribeLogDirsRequest, awaited map[format.Partition]bool) kmsg.DescribeLogDirsResponseDir {
 	dir := kmsg.NewDescribeLogDirsResponseDir()
 	dir.Dir = logDirName
@@ -59,7 +59,7 @@ func (s *Server) logDir(ctx context.Context, finder *topicFinder, req *kmsg.Desc
 			}
 			p := format.Partition{Topic: topic.ID, Index: index}
 			if owner, _, owned := s.backend.Routes.Leader(p); !owned || owner.ID != s.backend.Routes.Self().ID {
-				if !owned || awaited[p] {
+				if !owned || awaited[p] || s.backend.Routes.JustLeft(p) {
 					dir.ErrorCode, awaited[p] = kerr.KafkaStorageError.Code, true
 				}
 				continue

@@ -8,8 +8,16 @@ import (
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"driftlog/internal/format"
-	"driftlog/test/known"
 )
+
+func (b *fakeBackend) JustLeft(p format.Partition) (moved bool) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.moved[p] && p == justLeft
+}
+
+// justLeft is the one partition whose move the fake takes for a recent one.
+var justLeft = events(2)
 
 func TestLogDirsAwaitAPartitionThatHasNoOwnerOrFail(t *testing.T) {
 	inVirtualTime(t, Config{}, func(t *testing.T, s *testServer) {
@@ -36,11 +44,11 @@ func TestLogDirsFailIfAnAwaitedPartitionGoesToAnotherNode(t *testing.T) {
 // The partition's new owner may have answered already, or have joined since the client listed the brokers.
 func TestLogDirsHaveAPartitionThatMovesWhileTheyAreAskedFor(t *testing.T) {
 	inVirtualTime(t, Config{}, func(t *testing.T, s *testServer) {
-		s.fake.change(func() { s.fake.moved[events(1)] = true })
+		s.fake.change(func() { s.fake.moved[justLeft] = true })
 		s.fake.change(func() { s.fake.settled = true })
 		dir := ask[*kmsg.DescribeLogDirsResponse](s.dial(), &kmsg.DescribeLogDirsRequest{Version: 4}).Dirs[0]
 		if dir.ErrorCode == 0 && len(dir.Topics[0].Partitions) < 4 {
-			known.Shows(t, "short-log-dirs", "it has %d of 4", len(dir.Topics[0].Partitions))
+			t.Errorf("it has %d of 4", len(dir.Topics[0].Partitions))
 		}
 	})
 }

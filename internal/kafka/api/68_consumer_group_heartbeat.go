@@ -11,6 +11,7 @@ import (
 	"driftlog/internal/auth"
 	"driftlog/internal/coordinator/group"
 	"driftlog/internal/kafka/compat"
+	"driftlog/internal/log/part"
 )
 
 // weighStanding lets a heartbeat that says nothing new go ahead. That brings an assignment only until its member has it.
@@ -58,7 +59,12 @@ func (s *Server) consumerGroupHeartbeat(c *call, req *kmsg.ConsumerGroupHeartbea
 		c.reply(standingResponse(group.Standing{}, kerr.TopicAuthorizationFailed))
 		return
 	}
-	replyWhenStored(s, c, ifAllowed(caller, auth.Read, req.Group, c.groups().ConsumerHeartbeat, beat), func(standing group.Standing, err error) kmsg.Response {
+	c.shardOrigin().Connection = part.Connection{ID: c.conn.id | 1, Since: s.transport.TimeOf(c.conn.accepted)}
+	ask := c.groups().ConsumerHeartbeat
+	if req.MemberEpoch < group.JoinEpoch {
+		ask = asLeave(c, ask)
+	}
+	replyWhenStored(s, c, ifAllowed(caller, auth.Read, req.Group, ask, beat), func(standing group.Standing, err error) kmsg.Response {
 		resp := standingResponse(standing, c.conn.coordinatorError(err))
 		if resp.ErrorCode == 0 && c.conn.client.NeedsSlowHeartbeats() {
 			resp.HeartbeatIntervalMillis = int32(group.PatientHeartbeatInterval.Milliseconds())

@@ -108,3 +108,6 @@ func (c *Conn) CommitTopicCode(code int16, generation int32) int16 {
 
 // KeepsRepeatedIDs is true of a client that joins the brokers' lists of transactions without comparing ids.
 func (c *Conn) KeepsRepeatedIDs() bool { return c.Gets(ListedOnce) }
+
+// FailsOnNullNames is true of a client whose Metadata must name even a topic that is not known.
+func (c *Conn) FailsOnNullNames() bool { return c.Gets(NoNullNames) }

@@ -42,6 +42,8 @@ var (
 	kafkaJS     = client{name: "KafkaJS", looks: looksLikeKafkaJS}
 	aiokafka    = client{name: "aiokafka"}
 	kafkaPython = client{name: "kafka-python", is: named("kafka-python")}
+	// confluentPython is librdkafka too.
+	confluentPython = client{name: "confluent-kafka-python", is: named("confluent-kafka-python")}
 )
 
 func named(name string) func(software, version string) bool {

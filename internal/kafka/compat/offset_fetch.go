@@ -2,8 +2,10 @@ package compat
 
 import (
 	"hash/maphash"
+	"strings"
 	"sync"
 	"time"
+	"unicode/utf8"
 
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
@@ -42,10 +44,16 @@ func (c *Conn) AmendCommits(req *kmsg.OffsetFetchRequest, asked kmsg.OffsetFetch
 	if req.Version >= unstableVersion && c.Gets(RepeatOffsetFetch) {
 		askAgain(outcome, asked)
 	}
-	if asked.Topics != nil && c.hidesCommittedEpochs(req.RequireStable) {
-		for _, topic := range outcome.Topics {
-			for i := range topic.Partitions {
-				topic.Partitions[i].LeaderEpoch = NoLeaderEpoch
+	hidesEpochs := asked.Topics != nil && c.hidesCommittedEpochs(req.RequireStable)
+	needsText := c.Gets(TextInCommits) || c.unnamed.Load()
+	for _, topic := range outcome.Topics {
+		for i := range topic.Partitions {
+			p := &topic.Partitions[i]
+			if hidesEpochs {
+				p.LeaderEpoch = NoLeaderEpoch
+			}
+			if needsText && p.Metadata != nil && !utf8.ValidString(*p.Metadata) {
+				p.Metadata = new(strings.ToValidUTF8(*p.Metadata, string(utf8.RuneError)))
 			}
 		}
 	}

@@ -49,6 +49,8 @@ const (
 	RepeatDescribe
 	DeletedTopicCommits
 	ListedOnce
+	NoNullNames
+	TextInCommits
 	WholeTopics
 	OffsetsInPlace
 
@@ -124,6 +126,18 @@ var table = []workaround{
 		problem: "`listTransactions` shows an id once for each node that tells of it, and two may do so just after a fault or a restart.",
 		remedy:  "A node that would tell of another's id answers COORDINATOR_NOT_AVAILABLE, which fails the call. List again.",
 		code:    "kafka/api/66_list_transactions.go", journal: "bugs/listed-twice.md",
+	},
+	{
+		name: "no-null-names", member: NoNullNames, affects: []releases{java.all()},
+		problem: "A KIP-848 member with a `SubscriptionPattern` asks for Metadata by topic id. If one of its topics is deleted, it fails on that entry's null name and stops asking, so it reads no new topic.",
+		remedy:  "An id that no topic has gets an empty name beside its error.",
+		code:    "kafka/api/03_metadata_reply.go", journal: "bugs/pattern-and-deleted-topic.md",
+	},
+	{
+		name: "text-in-commits", member: TextInCommits, affects: []releases{confluentPython.all(), kafkaPython.all()},
+		problem: "They and aiokafka cannot read any of a group's offsets if one commit's metadata is not UTF-8.",
+		remedy:  "They get U+FFFD for such bytes, as from Kafka, and so does any client that gives no name. Others get the bytes that were committed.",
+		code:    "kafka/compat/offset_fetch.go", journal: "bugs/commits-not-text.md",
 	},
 	{
 		name: "no-racks", member: NoRacks, affects: []releases{java.all(), librdkafka.all()},
@@ -464,7 +478,7 @@ var table = []workaround{
 	{
 		name: "questions-as-heartbeats", affects: []releases{sarama.all()},
 		problem: "A member asks for offsets one partition at a time, and its heartbeats wait behind those questions until its session ends.",
-		remedy:  "ListOffsets and OffsetFetch count as heartbeats of the member on that connection, for 5 minutes at most.",
+		remedy:  "ListOffsets and OffsetFetch count as heartbeats of the member on that connection, until it has been idle for 5 s in all, and for 5 minutes at most.",
 		code:    "kafka/api/12_heartbeat.go", journal: "other-peoples-clients.md#fresh-answers-are-slow-for-clients-that-ask-one-at-a-time",
 	},
 	{

@@ -18,9 +18,9 @@ func TestRecognisingAClientTakesLittleMemory(t *testing.T) {
 
 func TestClientsAreKnownByTheirNamesAndVersions(t *testing.T) {
 	const (
-		anyJava       = NoRacks | Nudge | NudgeProducer | OwnersForWriters | LateRetries | NoFence | NumberedByRequest | Hush | LargerFetches | OpenEnds | EarlyHangUp | ListBootstrap | AbortsByItself | DeletedTopicCommits | ListedOnce | RepeatDescribe
+		anyJava       = NoRacks | Nudge | NudgeProducer | OwnersForWriters | LateRetries | NoFence | NumberedByRequest | Hush | LargerFetches | OpenEnds | EarlyHangUp | ListBootstrap | AbortsByItself | DeletedTopicCommits | ListedOnce | NoNullNames | RepeatDescribe
 		anyLibrdkafka = NoPositionEpochs | SlowRevocation | RepeatOffsetFetch | NoRacks | Nudge | NudgeProducer | OwnersForWriters | Aliases | HintsOnAcks | NoFence | NumberedByTime | EarlyRefusals | LargerFetches | OpenEnds | EarlyHangUp | NoImpliedAcks | AbortsByItself | HeldMarkers | PairedWatermarks
-		anyFranzGo    = Nudge | NudgeOnDeparture | NudgeProducer | Aliases | AwaitNews | NoFence | NumberedByTime | LargerFetches | OpenEnds | SteadyRetries
+		anyFranzGo    = Nudge | NudgeOnDeparture | NudgeProducer | Aliases | AwaitNews | NoFence | NumberedByTime | LargerFetches | OpenEnds | SteadyRetries | OffsetsInPlace
 	)
 	for client, want := range map[introduction]Set{
 		{"apache-kafka-java", "4.4.0"}:                      anyJava | Rebootstrap | CloseSeed | StayAtDeputy,
@@ -30,14 +30,14 @@ func TestClientsAreKnownByTheirNamesAndVersions(t *testing.T) {
 		{"librdkafka", "2.16.1"}:                            anyLibrdkafka | RepeatHeartbeat | SpareJoins | WideMaps | WakeOffsets | LoneAcks | EpochAfterAbort | StandInForReaders,
 		{"librdkafka", "2.17.0"}:                            anyLibrdkafka | RepeatHeartbeat | SpareJoins | WideMaps | WakeOffsets | LoneAcks | EpochAfterAbort | StandInForReaders,
 		{"librdkafka", "2.4.0"}:                             anyLibrdkafka | LoneAcks | EpochAfterAbort | StandInForReaders,
-		{"confluent-kafka-python", "2.12.0-rdkafka-2.12.0"}: anyLibrdkafka | RepeatHeartbeat | SpareJoins | WideMaps | WakeOffsets | LoneAcks | EpochAfterAbort | StandInForReaders,
+		{"confluent-kafka-python", "2.12.0-rdkafka-2.12.0"}: anyLibrdkafka | TextInCommits | RepeatHeartbeat | SpareJoins | WideMaps | WakeOffsets | LoneAcks | EpochAfterAbort | StandInForReaders,
 		{"some-wrapper", "v9.0.0-librdkafka-v1.9.0"}:        anyLibrdkafka | LoneAcks,
 		{"confluent-kafka-js", "1.9.0-librdkafka-2.17.0"}:   anyLibrdkafka | RepeatHeartbeat | SpareJoins | WideMaps | WakeOffsets | LoneAcks | EpochAfterAbort | StandInForReaders,
 		{"kgo", "v1.18.1"}:                                  anyFranzGo | NeverSteer | UntoldEnds | NoRefusals,
 		{"kgo", "v1.21.7"}:                                  anyFranzGo | NeverSteer | UntoldEnds | DoubtFirst | DoubtInTransactions,
 		{"kgo", "v1.22.3"}:                                  anyFranzGo | NeverSteer | UntoldEnds | DoubtInTransactions,
 		{"kgo", "v1.100.0"}:                                 anyFranzGo | DoubtInTransactions,
-		{"kafka-python", "3.0.12"}:                          NoFence | NumberedByTime | Hush | StayPaused | ListBootstrap | AbortsByItself,
+		{"kafka-python", "3.0.12"}:                          TextInCommits | WholeTopics | NoFence | NumberedByTime | Hush | StayPaused | ListBootstrap | AbortsByItself,
 		{"sarama", "v1.46.0"}:                               NoFence | NumberedByTime | AbortsByItself,
 		{"", ""}:                                            0,
 	} {

@@ -120,6 +120,8 @@ func (t *Table) Leader(p format.Partition) (wire.Broker, int32, bool) {
 	return broker(owner), leaderEpoch, true
 }
 
+func (t *Table) JustLeft(p format.Partition) bool { return t.Cluster.Departures.PartitionJustLeft(p) }
+
 func (t *Table) Server(topic *catalog.Topic, index int32) (wire.Broker, int32, bool) {
 	server, leaderEpoch := t.Cluster.View().Server(format.Partition{Topic: topic.ID, Index: index}, topic.Lanes[index])
 	if server == nil {

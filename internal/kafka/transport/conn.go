@@ -63,8 +63,9 @@ type Conn struct {
 	clearing    bool                  // the next request is [Plan.Alone], and waits for the queue to empty
 	hasWriter   bool
 	lastCall    Instant // when one last came, or the queue emptied
-	finishing   bool    // the connection closes when the queue is empty
-	parting     bool    // and by way of part
+	lull        time.Duration
+	finishing   bool // the connection closes when the queue is empty
+	parting     bool // and by way of part
 	// grace is how long it goes on reading once its next replies leave: see [Conn.PartAfter].
 	grace time.Duration
 	// endGap is how long its end is kept from its last replies: see [Conn.EndApart].
@@ -142,6 +143,9 @@ func (c *Conn) Finish() {
 
 // Followed is for [Request.Start]. It reports whether the beginning of another request has been read from the socket already.
 func (c *Conn) Followed() bool { return len(c.inbox.unread) > 0 }
+
+// Lull is for [Request.Start] too. It is how long the connection had been without a request when this one came.
+func (c *Conn) Lull() time.Duration { return c.lull }
 
 // Unread is for [Request.Start] too. It asks the socket whether more has come.
 func (c *Conn) Unread() bool { return !c.socket.empty() }

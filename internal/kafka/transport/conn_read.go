@@ -453,9 +453,9 @@ func (c *Conn) enqueue(next *Call) bool {
 		return false
 	}
 	if c.first == nil {
-		c.first = next
+		c.first, c.lull = next, next.arrived-c.lastCall
 	} else {
-		c.last.next = next
+		c.last.next, c.lull = next, 0
 	}
 	c.last, c.lastCall = next, next.arrived
 	c.places += next.places

@@ -80,10 +80,25 @@ public final class Driver {
         inputOpen.setDaemon(true);
         inputOpen.start();
         try (var consumer = new KafkaConsumer<>(settings, new StringDeserializer(), new StringDeserializer())) {
-            consumer.subscribe(List.of(topic), new AssignmentReporter());
+            subscribe(consumer, topic);
             while (inputOpen.isAlive()) {
                 poll(consumer);
             }
+        }
+    }
+
+    /** A caret marks a pattern for the coordinator to match. Old releases have no class for that. */
+    private static void subscribe(KafkaConsumer<String, String> consumer, String topic) {
+        if (!topic.startsWith("^")) {
+            consumer.subscribe(List.of(topic), new AssignmentReporter());
+            return;
+        }
+        try {
+            Class<?> pattern = Class.forName("org.apache.kafka.clients.consumer.SubscriptionPattern");
+            KafkaConsumer.class.getMethod("subscribe", pattern, ConsumerRebalanceListener.class)
+                .invoke(consumer, pattern.getConstructor(String.class).newInstance(topic), new AssignmentReporter());
+        } catch (ReflectiveOperationException error) {
+            throw new IllegalStateException(error);
         }
     }
 
