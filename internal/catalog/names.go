@@ -95,10 +95,17 @@ func (c *Catalog) readPast(ctx context.Context, from int64, count int, visit fun
 	return err
 }
 
+const epochsPerRange = 10_000
+
+// OfEarlierNamesake reports whether a client's leader epoch may be that of a deleted topic, given the partition's own.
+func OfEarlierNamesake(asked, current int32) bool {
+	return asked >= 0 && asked/epochsPerRange < current/epochsPerRange
+}
+
 // firstLeaderEpoch keeps a topic's leader epochs apart from those of its deleted namesakes, since a consumer knows a log only by its name
 // and epochs. It is 0 if no name of its class has been deleted. The ranges wrap around: at a lower epoch, a consumer goes by its auto.offset.reset.
 func (s *Snapshot) firstLeaderEpoch(name string) int32 {
-	const ranges, epochsPerRange = 100_000, 10_000
+	const ranges = 100_000
 	deletedBy := s.deletedBy[format.NameClass(name)]
 	if deletedBy == 0 {
 		return 0

@@ -13,3 +13,10 @@ In the trial, both now go on. A topic that was made again stayed unread, which h
 **The cost.** A classic member's `commitSync` for such a topic throws RebalanceInProgressException and joins again, where it timed out after a minute.
 
 **The test.** `TestAJavaMembersCommitForADeletedTopicGetsAnErrorThatItDoesNotRepeat`.
+
+## The fix caused endless rebalances
+
+An independent test of clients had members that commit a map of all the offsets that they have ever handled. Each commit got REBALANCE_IN_PROGRESS for the deleted topic, so the group rebalanced every 3 s for good. Kafka does not.
+
+The coordinator is now asked, with the commit. That code is given only while the group is rebalancing, or the member is still assigned a partition that is gone. Otherwise it is UNKNOWN_TOPIC_OR_PARTITION, as from Kafka.
+The test has that case, which failed before. A coordinator of commit 5b3c11be gives no answer to the question, so its groups keep the first stall.

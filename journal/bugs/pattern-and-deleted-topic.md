@@ -11,6 +11,11 @@ It never learns the name of the next topic that it is assigned.
 
 **The fix.** Java gets an empty name there. Other clients keep the null.
 
-**The cost.** None is known.
+**That alone made it worse.** If the topic was made again at once, the member skipped its first events, in one round of five. With no id for the topic, Java falls back to its name, and two requests then carried its old position into the new topic:
 
-**The tests.** `TestJavaGetsNoNullNameForAnUnknownTopicID`, and `TestJavaFollowsAPatternToATopicThatIsMadeAgain` with the real client.
+- A fetch, since nodes serve any old leader epoch. One by name now gets FENCED_LEADER_EPOCH if its epoch is from [an earlier range](remade-topic.md) than the partition's.
+- The commit with which it gave the old partition up. A commit by name now gets UNKNOWN_TOPIC_OR_PARTITION if its member does not hold that partition, and holds one of a deleted topic with that index.
+
+**The cost.** A consumer that fetches by name asks for Metadata once more in 10,000 leader epochs.
+
+**The tests.** `TestJavaGetsNoNullNameForAnUnknownTopicID`, `TestAFetchByNameWithTheLeaderEpochOfADeletedTopicIsFenced`, `TestAMembersLastCommitInADeletedTopicIsNotFiledUnderItsNamesake`, and `TestJavaFollowsAPatternToATopicThatIsMadeAgain` with the real client.

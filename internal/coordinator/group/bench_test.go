@@ -24,7 +24,7 @@ func BenchmarkCommitOf512Partitions(b *testing.B) {
 		for i := range commits {
 			commits[i] = Commit{Partition: payments(int32(i)), Offset: offset}
 		}
-		r.Commit(CommitRequest{testGroup, outsider, commits})
+		r.Commit(CommitRequest{Group: testGroup, From: outsider, Commits: commits})
 		r.chain.finishAll()
 	}
 }

@@ -19,7 +19,7 @@ func TestARequestThatRepeatsItselfWritesEachKeyOnce(t *testing.T) {
 	for offset := range int64(1000) {
 		commits = append(commits, Commit{Partition: payments(int32(offset % 2)), Offset: offset})
 	}
-	r.Commit(CommitRequest{testGroup, outsider, commits})
+	r.Commit(CommitRequest{Group: testGroup, From: outsider, Commits: commits})
 	wantEqual(r, len(r.chain.calls[0].records), 3) // with the group's own
 	r.chain.finishAll()
 	r.takeOver()
@@ -42,7 +42,7 @@ func TestANewTopicWaitsForRoomInAFullShard(t *testing.T) {
 		commits = append(commits, Commit{Partition: payments(i), Metadata: strings.Repeat("x", maxMetadataChars)})
 	}
 	for range 2 { // a group that exists has more room
-		answer(r, r.Commit(CommitRequest{other, outsider, commits}))
+		answer(r, r.Commit(CommitRequest{Group: other, From: outsider, Commits: commits}))
 	}
 
 	r.topics.create("refunds", 1000)
@@ -80,7 +80,7 @@ func TestCommitsThatTheStoreDoesNotTakeAreBounded(t *testing.T) {
 	r.pass(time.Second)
 	var last shard.Pending[[]error]
 	for offset := range int64(4 * r.maxBytes / maxMetadataChars) {
-		last = r.Commit(CommitRequest{testGroup, outsider, []Commit{{Partition: payments(0), Offset: offset, Metadata: strings.Repeat("x", maxMetadataChars)}}})
+		last = r.Commit(CommitRequest{Group: testGroup, From: outsider, Commits: []Commit{{Partition: payments(0), Offset: offset, Metadata: strings.Repeat("x", maxMetadataChars)}}})
 	}
 	waiting := 0
 	for _, call := range r.chain.calls {

@@ -42,6 +42,8 @@ type CommitRequest struct {
 	Group   string
 	From    Identity
 	Commits []Commit
+	// AsksIfOutdated adds one more to the answer: REBALANCE_IN_PROGRESS if a classic member's assignment is out of date, or nil. Earlier builds ignore it.
+	AsksIfOutdated bool `cbor:",omitempty"`
 }
 
 func (r CommitRequest) apply(m *machine, ticket shard.Ticket) error {
@@ -84,6 +86,9 @@ func (r datedCommit) apply(m *machine, ticket shard.Ticket) error {
 	}
 	if m.state.PutOff() {
 		return kerr.CoordinatorLoadInProgress // those that fitted are kept, as if the answer had been lost
+	}
+	if r.AsksIfOutdated {
+		errs = append(errs, g.checkAssignment(r.From))
 	}
 	m.answer(ticket, errs)
 	return nil

@@ -15,7 +15,7 @@ import (
 func TestACommitIsNeitherAcknowledgedNorShownUntilItIsStored(t *testing.T) {
 	r := newRig(t)
 	commit := Commit{Partition: payments(2), Offset: 1 << 40, LeaderEpoch: 7, Metadata: "note"}
-	committing := r.Commit(CommitRequest{testGroup, outsider, []Commit{commit}})
+	committing := r.Commit(CommitRequest{Group: testGroup, From: outsider, Commits: []Commit{commit}})
 	fetching := r.fetch()
 	wantWaiting(r, committing)
 	wantWaiting(r, fetching)
@@ -49,7 +49,7 @@ func TestAZombieGivesNoAnswerThatCouldBeStale(t *testing.T) {
 	leader, _ := r.stablePair("", "")
 
 	fetching := zombie.Fetch(FetchRequest{Group: testGroup, From: outsider, All: true})
-	repeating := zombie.Commit(CommitRequest{testGroup, outsider, []Commit{{Partition: payments(0), Offset: 5}}})
+	repeating := zombie.Commit(CommitRequest{Group: testGroup, From: outsider, Commits: []Commit{{Partition: payments(0), Offset: 5}}})
 	unknown := zombie.Heartbeat(HeartbeatRequest{Group: testGroup, From: leader})
 	sealed.finishAll()
 	wantRefusal(r, fetching, kerr.NotCoordinator)
@@ -119,7 +119,7 @@ func TestACommitsMetadataIsLimitedInCharactersAsKafkaCountsThem(t *testing.T) {
 		r := newRig(t)
 		longest := Commit{Partition: payments(0), Metadata: strings.Repeat(character, most)}
 		tooLong := Commit{Partition: payments(1), Metadata: longest.Metadata + "x"}
-		wantEqual(r, answer(r, r.Commit(CommitRequest{testGroup, outsider, []Commit{longest, tooLong}})), []error{nil, kerr.OffsetMetadataTooLarge})
+		wantEqual(r, answer(r, r.Commit(CommitRequest{Group: testGroup, From: outsider, Commits: []Commit{longest, tooLong}})), []error{nil, kerr.OffsetMetadataTooLarge})
 		r.takeOver()
 		wantEqual(r, answer(r, r.Fetch(FetchRequest{Group: testGroup, From: outsider, All: true})), []Commit{longest})
 	}
@@ -132,14 +132,14 @@ func TestAFullShardTakesOnlyCommitsThatDoNotGrowIt(t *testing.T) {
 	for i := range int32(shard.MaxBytes / maxMetadataChars) {
 		commits = append(commits, Commit{Partition: payments(i), Metadata: largest})
 	}
-	errs := answer(r, r.Commit(CommitRequest{testGroup, outsider, commits}))
+	errs := answer(r, r.Commit(CommitRequest{Group: testGroup, From: outsider, Commits: commits}))
 	wantEqual(r, []error{errs[0], errs[1], errs[len(errs)-1]}, []error{kerr.OffsetMetadataTooLarge, nil, kerr.InvalidCommitOffsetSize})
 
-	answer(r, r.Commit(CommitRequest{testGroup, outsider, commits})) // a group that exists has more room
+	answer(r, r.Commit(CommitRequest{Group: testGroup, From: outsider, Commits: commits})) // a group that exists has more room
 
 	r.takeOver()
 	commits[1].Offset = 1 << 50
-	errs = answer(r, r.Commit(CommitRequest{testGroup, outsider, []Commit{commits[1], commits[len(commits)-1]}}))
+	errs = answer(r, r.Commit(CommitRequest{Group: testGroup, From: outsider, Commits: []Commit{commits[1], commits[len(commits)-1]}}))
 	wantEqual(r, errs, []error{nil, kerr.InvalidCommitOffsetSize})
 }
 
@@ -156,7 +156,7 @@ func TestShardsTogetherKeepToTheNodesMemory(t *testing.T) {
 	commit := func(group string, partition int32) error {
 		r.Tick(0)
 		commits := []Commit{{Partition: payments(partition), Metadata: strings.Repeat("x", maxMetadataChars)}}
-		return answer(r, r.Commit(CommitRequest{group, outsider, commits}))[0]
+		return answer(r, r.Commit(CommitRequest{Group: group, From: outsider, Commits: commits}))[0]
 	}
 	for commit(testGroup, int32(full)) == nil {
 		full++

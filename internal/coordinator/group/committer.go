@@ -1,7 +1,10 @@
 package group
 
 import (
+	"slices"
+
 	"github.com/twmb/franz-go/pkg/kerr"
+	"github.com/twmb/franz-go/pkg/kmsg"
 )
 
 // A commitKind says how offsets were sent.
@@ -52,4 +55,21 @@ func (c *consumer) admitMember(_ commitKind, from Identity, commits []Commit) er
 // hasHeldSince compares distances, since epochs wrap around.
 func (c *consumer) hasHeldSince(member *consumerMember, p TopicPartition, epoch int32) bool {
 	return (member.assigned.has(p) || member.revoking.has(p)) && uint32(member.epoch-epoch) <= uint32(member.epoch-c.held[p])
+}
+
+// checkAssignment fails for a classic member whose group is rebalancing, or which is assigned a partition that no longer exists.
+func (g *group) checkAssignment(from Identity) error {
+	c, ok := g.membership.(*classic)
+	if !ok || c.members[from.Member] == nil {
+		return nil
+	}
+	var assignment kmsg.ConsumerMemberAssignment
+	gone := func(assigned kmsg.ConsumerMemberAssignmentTopic) bool {
+		topic := g.machine.topics.TopicByName(assigned.Topic)
+		return slices.ContainsFunc(assigned.Partitions, func(index int32) bool { return topic == nil || index >= topic.Partitions() })
+	}
+	if c.phase != stable || assignment.ReadFrom(c.members[from.Member].assignment) == nil && slices.ContainsFunc(assignment.Topics, gone) {
+		return kerr.RebalanceInProgress
+	}
+	return nil
 }

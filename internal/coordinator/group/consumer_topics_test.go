@@ -4,6 +4,10 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+
+	"github.com/twmb/franz-go/pkg/kerr"
+
+	"driftlog/internal/format"
 )
 
 func TestASubscriptionKeepsNoRoomForNamesThatItHasDropped(t *testing.T) {
@@ -43,4 +47,18 @@ func TestAPatternIsScreenedAgainOnlyWhenSomethingHasChanged(t *testing.T) {
 	wantEqual(r, [][]int{beat(), beat()}, [][]int{{2, 1}, {2, 0}})
 	a.pattern = new("paym.*")
 	wantEqual(r, beat(), []int{0, 1})
+}
+
+func TestAMembersLastCommitInADeletedTopicIsNotFiledUnderItsNamesake(t *testing.T) {
+	r := newRig(t)
+	a := r.newReader("a")
+	a.beat()
+	a.beat()
+	r.topics.delete("payments")
+	byName := []Commit{{Partition: format.Partition{Topic: r.topics.create("payments", 1).ID}, Offset: 10, ByName: true}}
+	for _, want := range []error{kerr.UnknownTopicOrPartition, kerr.UnknownTopicOrPartition, nil} {
+		wantEqual(r, answer(r, r.Commit(CommitRequest{Group: testGroup, From: a.Identity, Commits: byName})), []error{want})
+		r.pass(ConsumerHeartbeatInterval)
+		a.beat()
+	}
 }

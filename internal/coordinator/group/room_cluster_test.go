@@ -58,7 +58,7 @@ func (r *rig) newGroup() string {
 }
 
 func (r *rig) startGroup() error {
-	errs, err := outcome(r, r.Commit(CommitRequest{r.newGroup(), outsider, []Commit{{Partition: payments(0)}}}))
+	errs, err := outcome(r, r.Commit(CommitRequest{Group: r.newGroup(), From: outsider, Commits: []Commit{{Partition: payments(0)}}}))
 	return errors.Join(append(errs, err)...)
 }
 
@@ -160,7 +160,7 @@ func TestGrowthThatIsPutOffGetsThroughWhenAskedAgain(t *testing.T) {
 	for i := range commits {
 		commits[i].Partition = payments(int32(i))
 	}
-	request := CommitRequest{testGroup, outsider, commits}
+	request := CommitRequest{Group: testGroup, From: outsider, Commits: commits}
 	wantRefusal(r, r.Commit(request), kerr.CoordinatorLoadInProgress)
 	for range 10 {
 		all.pass(time.Second)

@@ -33,7 +33,7 @@ func TestAGroupResumesAndCommitsAfterOthersHaveTakenAllThatTheyCan(t *testing.T)
 			r.pass(time.Second)
 			answer(r, r.commit(outsider, payments(0), 7))
 			commit := func(group string, index int32) error {
-				return answer(r, r.Commit(CommitRequest{group, outsider, []Commit{{Partition: payments(index)}}}))[0]
+				return answer(r, r.Commit(CommitRequest{Group: group, From: outsider, Commits: []Commit{{Partition: payments(index)}}}))[0]
 			}
 			var last string
 			for job := range neighbours {
@@ -143,7 +143,7 @@ func TestOneGroupsMembersLeaveRoomForANewGroup(t *testing.T) {
 			wantEqual(r, answer(r, r.commit(leader, payments(1), 1)), []error{nil})
 
 			// What others get on top is bounded, and the greedy group gets none of it.
-			for index := int32(2); answer(r, r.Commit(CommitRequest{testGroup, leader, []Commit{{Partition: payments(index), Metadata: strings.Repeat("m", 4000)}}}))[0] == nil; index++ {
+			for index := int32(2); answer(r, r.Commit(CommitRequest{Group: testGroup, From: leader, Commits: []Commit{{Partition: payments(index), Metadata: strings.Repeat("m", 4000)}}}))[0] == nil; index++ {
 				continue
 			}
 			crowd()
@@ -162,7 +162,7 @@ func TestASuccessorLoadsNoMoreGroupsThanItHasRoomFor(t *testing.T) {
 	r.takeOver()
 	r.pass(time.Second)
 	for job := range neighbours {
-		if answer(r, r.Commit(CommitRequest{job, outsider, []Commit{{Partition: payments(0)}}}))[0] != nil {
+		if answer(r, r.Commit(CommitRequest{Group: job, From: outsider, Commits: []Commit{{Partition: payments(0)}}}))[0] != nil {
 			break
 		}
 	}

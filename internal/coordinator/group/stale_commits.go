@@ -11,7 +11,7 @@ import (
 	"driftlog/internal/timing"
 )
 
-// This file refuses two kinds of commit that would undo a later one.
+// This file refuses two kinds of commit that would undo a later one, and one that is for an earlier topic.
 
 // A deputy may hold a commit whose client has given up on it, and has committed again through another node.
 // So a commit is refused if one of its partitions has since had another, which reached its node later.
@@ -64,6 +64,9 @@ func (w *watch) noteRevocation() {
 
 // admitOffset returns errStray for an offset that may be of such events.
 func (g *group) admitOffset(from Identity, commit Commit) error {
+	if c, ok := g.membership.(*consumer); ok && c.mayBeOfNamesake(from, commit) {
+		return kerr.UnknownTopicOrPartition
+	}
 	w := g.watches[from.Member]
 	if w == nil || w.ownCommits == nil {
 		return nil
@@ -73,4 +76,17 @@ func (g *group) admitOffset(from Identity, commit Commit) error {
 	}
 	w.ownCommits[commit.Partition] = commit.Offset
 	return nil
+}
+
+// mayBeOfNamesake is true of a commit by name for a partition that its member does not hold, while that still holds one
+// of a deleted topic. A client commits as it gives that up, and the name may be another topic's by then.
+func (c *consumer) mayBeOfNamesake(from Identity, commit Commit) bool {
+	member, topic := c.members[from.Member], c.machine.topics.TopicByID(commit.Partition.Topic)
+	if !commit.ByName || member == nil || topic == nil {
+		return false
+	}
+	named := TopicPartition{topic.UUID, commit.Partition.Index}
+	deleted := func(p TopicPartition) bool { return p.Index == named.Index && c.inUnknownTopic(p) }
+	return !member.assigned.has(named) && !member.revoking.has(named) &&
+		(slices.ContainsFunc(member.assigned, deleted) || slices.ContainsFunc(member.revoking, deleted))
 }

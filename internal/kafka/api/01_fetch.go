@@ -166,6 +166,9 @@ func (f *fetch) findPartitions() {
 		if p.code == 0 && f.call.version < wire.FetchZstdVersion && storesZstd(finder.last) {
 			p.code = kerr.UnsupportedCompressionType.Code
 		}
+		if p.code == 0 && !p.Topic.ByID && f.server.mayMeanNamesake(partition, p.LeaderEpoch) {
+			p.code = kerr.FencedLeaderEpoch.Code
+		}
 		if p.code == 0 {
 			f.reads = f.reads[:len(f.reads)+1]
 			p.read = &f.reads[len(f.reads)-1]

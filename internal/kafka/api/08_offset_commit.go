@@ -37,13 +37,17 @@ func (s *Server) offsetCommit(c *call, req *kmsg.OffsetCommitRequest) {
 
 	commit := group.CommitRequest{Group: req.Group, From: identity(req.MemberID, req.InstanceID, req.Generation)}
 	resp := kmsg.NewPtrOffsetCommitResponse()
-	var codes []*int16 // of each of commit.Commits
+	var codes []*int16   // of each of commit.Commits
+	var missing []*int16 // of the partitions whose code depends on the member's assignment
 	for _, topic := range req.Topics {
 		ref := wire.TopicRef{Name: topic.Topic, ID: topic.TopicID, ByID: req.Version >= commitsByIDVersion}
 		outcomes := make([]kmsg.OffsetCommitResponseTopicPartition, len(topic.Partitions))
 		for i, asked := range topic.Partitions {
 			p, code := finder.partition(ref, asked.Partition)
-			outcomes[i].Partition, outcomes[i].ErrorCode = asked.Partition, c.conn.client.CommitTopicCode(groupTopicCode(code), req.Generation)
+			told, unlessOutdated := c.conn.client.CommitTopicCode(groupTopicCode(code), req.Generation)
+			if outcomes[i].Partition, outcomes[i].ErrorCode = asked.Partition, told; unlessOutdated {
+				missing, commit.AsksIfOutdated = append(missing, &outcomes[i].ErrorCode), true
+			}
 			if asked.LeaderEpoch > compat.NoLeaderEpoch && req.Version >= commitEpochVersion {
 				c.conn.client.NoteCommittedEpoch()
 			}
@@ -77,6 +81,11 @@ func (s *Server) offsetCommit(c *call, req *kmsg.OffsetCommitRequest) {
 		for i, code := range codes {
 			if *code = compat.GroupCode(err); err == nil {
 				*code = compat.GroupCode(errs[i])
+			}
+		}
+		if len(errs) > len(codes) && errs[len(codes)] != nil {
+			for _, code := range missing {
+				*code = compat.GroupCode(errs[len(codes)])
 			}
 		}
 		return resp

@@ -8,22 +8,30 @@ import (
 )
 
 func TestAJavaMembersCommitForADeletedTopicGetsAnErrorThatItDoesNotRepeat(t *testing.T) {
-	s := startTCP(t)
 	for name, test := range map[string]struct {
 		software string
-		classic  bool
+		assigned string // to a classic member
 		want     *kerr.Error
 	}{
-		"classic":        {"apache-kafka-java", true, kerr.RebalanceInProgress},
-		"KIP-848":        {"apache-kafka-java", false, kerr.UnknownTopicOrPartition},
-		"another client": {"kgo", true, kerr.UnknownTopicID},
+		"classic":                         {"apache-kafka-java", "missing", kerr.RebalanceInProgress},
+		"classic, once it has rebalanced": {"apache-kafka-java", "events", kerr.UnknownTopicOrPartition},
+		"KIP-848":                         {"apache-kafka-java", "", kerr.UnknownTopicOrPartition},
+		"another client":                  {"kgo", "missing", kerr.UnknownTopicID},
 	} {
-		c, commit := s.dialNamed(test.software), commitRequest(commitsByIDVersion, "missing", 1)
-		if commit.MemberID, commit.Generation = "a", 1; test.classic {
-			ask[*kmsg.HeartbeatResponse](c, &kmsg.HeartbeatRequest{Group: commit.Group, MemberID: "a", Generation: 1})
-		} else {
-			ask[*kmsg.ConsumerGroupHeartbeatResponse](c, &kmsg.ConsumerGroupHeartbeatRequest{Version: 1, Group: commit.Group, MemberID: "a", MemberEpoch: 1})
-		}
-		expectCode(t, name, c.commitCode(commit), test.want)
+		inVirtualTime(t, Config{}, func(t *testing.T, s *testServer) {
+			go s.groups.Run(t.Context())
+			c, commit := s.dialNamed(test.software), commitRequest(commitsByIDVersion, "missing", 1)
+			if commit.MemberID, commit.Generation = "a", 1; test.assigned != "" {
+				commit.MemberID = ask[*kmsg.JoinGroupResponse](c, &kmsg.JoinGroupRequest{
+					Group: commit.Group, SessionTimeoutMillis: 10_000, ProtocolType: "consumer", Protocols: []kmsg.JoinGroupRequestProtocol{{Name: "range"}},
+				}).MemberID
+				assignment := kmsg.ConsumerMemberAssignment{Topics: []kmsg.ConsumerMemberAssignmentTopic{{Topic: test.assigned, Partitions: []int32{0}}}}
+				ask[*kmsg.SyncGroupResponse](c, &kmsg.SyncGroupRequest{
+					Group: commit.Group, MemberID: commit.MemberID, Generation: 1,
+					GroupAssignment: []kmsg.SyncGroupRequestGroupAssignment{{MemberID: commit.MemberID, MemberAssignment: assignment.AppendTo(nil)}},
+				})
+			}
+			expectCode(t, name, c.commitCode(commit), test.want)
+		})
 	}
 }

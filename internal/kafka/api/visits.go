@@ -86,7 +86,6 @@ func (c *call) noteMember() {
 	v := c.conn.server.config.Visits
 	raise(&v.served)
 	raise(&v.grouped)
-	c.conn.client.NoteProtocol(c.api.key)
 	c.noteServed()
 }
 

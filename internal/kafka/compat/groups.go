@@ -4,15 +4,12 @@ import (
 	"sync/atomic"
 
 	"github.com/twmb/franz-go/pkg/kerr"
-	"github.com/twmb/franz-go/pkg/kmsg"
 )
 
 // memberState is what a connection's requests about groups have shown.
 type memberState struct {
 	// member says that it has taken part in a group, and ownEpochs that it has committed a leader epoch.
 	member, ownEpochs atomic.Bool
-	// classic says that its last heartbeat, join or sync was of the classic protocol.
-	classic atomic.Bool
 	// notSarama is known from ApiVersions. Sarama either names itself or sends no ApiVersions.
 	notSarama       atomic.Bool
 	oldSarama       atomic.Bool
@@ -85,25 +82,13 @@ func (c *Conn) repeatingCode(repeat Set, err error) int16 {
 // RejoinsIfRedirected is true of a client that may be KafkaJS, which gives up its partitions when a commit gets NOT_COORDINATOR.
 func (c *Conn) RejoinsIfRedirected() bool { return c.unnamed.Load() }
 
-// NoteProtocol is told of each request from a group's member.
-func (c *Conn) NoteProtocol(key kmsg.Key) {
-	switch key {
-	case kmsg.Heartbeat, kmsg.JoinGroup, kmsg.SyncGroup:
-		c.classic.Store(true)
-	case kmsg.ConsumerGroupHeartbeat:
-		c.classic.Store(false)
-	}
-}
-
 // CommitTopicCode is for what the lookup of a commit's partition has found. It keeps a Java member from repeating a commit that can never be stored.
-func (c *Conn) CommitTopicCode(code int16, generation int32) int16 {
-	switch {
-	case generation < 0 || !c.Gets(DeletedTopicCommits) || code != kerr.UnknownTopicOrPartition.Code && code != kerr.UnknownTopicID.Code:
-		return code
-	case c.classic.Load():
-		return kerr.RebalanceInProgress.Code
+// A classic one stops only at REBALANCE_IN_PROGRESS, and then joins again. So it gets that in place of the code only if its assignment is out of date.
+func (c *Conn) CommitTopicCode(code int16, generation int32) (_ int16, unlessOutdated bool) {
+	if generation < 0 || !c.Gets(DeletedTopicCommits) || code != kerr.UnknownTopicOrPartition.Code && code != kerr.UnknownTopicID.Code {
+		return code, false
 	}
-	return kerr.UnknownTopicOrPartition.Code
+	return kerr.UnknownTopicOrPartition.Code, true
 }
 
 // KeepsRepeatedIDs is true of a client that joins the brokers' lists of transactions without comparing ids.

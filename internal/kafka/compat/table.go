@@ -118,7 +118,7 @@ var table = []workaround{
 	{
 		name: "deleted-topic-commits", member: DeletedTopicCommits, affects: []releases{java.all()},
 		problem: "Before a rebalance, a member repeats its commit for a deleted topic for 5 minutes. A classic one reads none of its other topics meanwhile.",
-		remedy:  "Such a partition gets REBALANCE_IN_PROGRESS, or UNKNOWN_TOPIC_OR_PARTITION under KIP-848, and the member goes on. The commit's other partitions are stored.",
+		remedy:  "Such a partition gets UNKNOWN_TOPIC_OR_PARTITION, or REBALANCE_IN_PROGRESS while a classic member's assignment is out of date, and the member goes on. The commit's other partitions are stored.",
 		code:    "kafka/compat/groups.go", journal: "bugs/deleted-topic-stall.md",
 	},
 	{
