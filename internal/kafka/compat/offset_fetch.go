@@ -5,7 +5,6 @@ import (
 	"strings"
 	"sync"
 	"time"
-	"unicode/utf8"
 
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
@@ -52,8 +51,8 @@ func (c *Conn) AmendCommits(req *kmsg.OffsetFetchRequest, asked kmsg.OffsetFetch
 			if hidesEpochs {
 				p.LeaderEpoch = NoLeaderEpoch
 			}
-			if needsText && p.Metadata != nil && !utf8.ValidString(*p.Metadata) {
-				p.Metadata = new(strings.ToValidUTF8(*p.Metadata, string(utf8.RuneError)))
+			if needsText && p.Metadata != nil && *p.Metadata != "" {
+				p.Metadata = new(strings.ToValidUTF8(*p.Metadata, "\uFFFD"))
 			}
 		}
 	}
