@@ -191,3 +191,11 @@ func TestAnObjectThatHoldsAnotherSlotIsReadAround(t *testing.T) {
 		startBeside(t, writer)
 	}
 }
+
+func TestASlotThatCannotBeDecodedIsReadFromItsCopy(t *testing.T) {
+	writer, behind := layChain(t)
+	store.Do(t.Context(), writer.client, store.Request{Op: store.Put, Key: format.CatalogKey(5), Body: [][]byte{[]byte("garbled")}})
+	if err := confirm(t, behind[5]); err != nil || behind[5].Snapshot().TopicByName("topic-5") == nil {
+		t.Errorf("the node has %d slots: %v", behind[5].Snapshot().Slots(), err)
+	}
+}

@@ -86,4 +86,7 @@ No producer ended, before or after, and no patient one had an error.
 
 To refuse every epoch that cannot be compared would close both. It would also stop, for good, any producer that has once given up, in each partition where its events have expired. A range of timestamps in each entry would narrow the first, for 16 more bytes in 80, and is left to try.
 Copies also pass if their producer has been let in for repeating itself, has begun 32 epochs without hearing a refusal, or has [used up its rounds](refusals-that-feed-each-other.md).
-A client that has used up its 32,767 epochs takes a new id, and its copies are not recognised then.
+
+**When a producer's epochs run out,** after 32,767, librdkafka goes back to epoch 0. That is refused as old, so it stores no copy. Java takes a new id, and its copies are not recognised: `TestACopyIsRefusedThoughItsProducersEpochsHaveRunOut`. Both are by their sources.
+No request links the new id to the old. Left to try: compare each new id's first batch with those of any producer in that partition whose epoch is near the last.
+That was not built. Transactional producers reach such epochs in plain use, so it would make sound newcomers wait for reads of other producers' batches.

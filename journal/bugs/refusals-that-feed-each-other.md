@@ -28,4 +28,7 @@ Both signs are needed. Long epochs have enough events to show a repeat. Short on
 **The cost.** A producer that is let in stores true copies. One whose events all differ gets there only if it loses acks that often, while the lane is well, and retries nothing meanwhile.
 The counts are in the owner's memory, so a new owner begins them again.
 
+**On a bad store.** One run of the independent check, on four cores, had no copy among 349,191 events. Its impatient Java and librdkafka producers failed 8,294 of 32,154, of which 684 were refused, and all had acks again afterwards.
+The repeating producer itself was scripted, and not run with a real client.
+
 **The tests** are `TestRefusalsDoNotFeedEachOtherThoughTheRepeatedEventsKeepChanging` and `TestCopiesAreRefusedInOneOutageAfterAnotherButNotForEver`. The second now has a late put in each of its outages.

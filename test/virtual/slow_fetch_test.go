@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kgo"
 	"github.com/twmb/franz-go/pkg/kmsg"
 	"github.com/twmb/franz-go/pkg/kversion"
@@ -47,5 +48,37 @@ func TestMembersGoOnServingEventsAsTheStoreBecomesSlow(t *testing.T) {
 			})
 		}
 		readers.Wait()
+	})
+}
+
+func TestACompactedTopicHoldsUpNoOtherOfItsFetchInAnOutage(t *testing.T) {
+	virtual.Run(t, func(t *testing.T, c *virtual.Cluster) {
+		c.Start(3, shapes["one-lane"])
+		c.CreateTopic(orders, 1)
+		producer, fetch := c.Client(), kmsg.NewPtrFetchRequest()
+		if _, err := producer.Admin().CreateTopic(t.Context(), 1, 1, map[string]*string{"cleanup.policy": new("compact"), "max.compaction.lag.ms": new("1000")}, "balances"); err != nil {
+			t.Fatal(err)
+		}
+		for _, topic := range []string{orders, "balances"} {
+			if err := producer.ProduceSync(t.Context(), &kgo.Record{Topic: topic, Key: []byte("k"), Value: []byte("v")}).FirstErr(); err != nil {
+				t.Fatal(err)
+			}
+			partition := kmsg.NewFetchRequestTopicPartition()
+			partition.PartitionMaxBytes, fetch.MaxWaitMillis, fetch.MinBytes = 1<<20, 500, 1
+			fetch.Topics = append(fetch.Topics, kmsg.FetchRequestTopic{Topic: topic, Partitions: []kmsg.FetchRequestTopicPartition{partition}})
+		}
+		broker := c.Client(kgo.SeedBrokers(c.Owner(orders, 0).Address), kgo.MaxVersions(kversion.V2_8_0())).SeedBrokers()[0]
+		c.Store.Fault(virtual.Outage)
+		time.Sleep(4 * time.Second)
+
+		asked := time.Now()
+		reply, err := fetch.RequestWith(t.Context(), broker)
+		if err != nil {
+			t.Fatal(err)
+		}
+		plain, compacted := reply.Topics[0].Partitions[0], reply.Topics[1].Partitions[0]
+		if took := time.Since(asked); took > time.Second || len(plain.RecordBatches) == 0 || len(compacted.RecordBatches) > 0 || !kerr.IsRetriable(kerr.ErrorForCode(compacted.ErrorCode)) {
+			t.Errorf("after %v it has %d bytes of the one, and %d of the other with code %d", took, len(plain.RecordBatches), len(compacted.RecordBatches), compacted.ErrorCode)
+		}
 	})
 }

@@ -1,6 +1,7 @@
 package lane
 
 import (
+	"math"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -21,6 +22,7 @@ type hasty struct {
 	start, step   int64
 	codec         batch.Codec
 	logAppendTime bool
+	laterIDs      int64
 }
 
 func newHasty() hasty { return hasty{start: time.Now().Add(-2 * time.Second).UnixMilli(), step: 1} }
@@ -31,7 +33,7 @@ func (h hasty) batch(epoch int16, sequence int32, letters string) batch.Batch {
 		records = append(records, kmsg.Record{OffsetDelta: int32(i), TimestampDelta64: (int64(letter) - int64(letters[0])) * h.step, Value: []byte{letter}})
 	}
 	draft := batchtest.Draft(records...)
-	draft.ProducerID, draft.ProducerEpoch, draft.FirstSequence = 7, epoch, sequence
+	draft.ProducerID, draft.ProducerEpoch, draft.FirstSequence = 7+h.laterIDs, epoch, sequence
 	draft.FirstTimestamp = h.start + int64(letters[0])*h.step
 	draft.MaxTimestamp = max(draft.FirstTimestamp, h.start+int64(letters[len(letters)-1])*h.step)
 	if h.codec != batch.Uncompressed {
@@ -282,6 +284,19 @@ func TestADeletedEventWithAnOldTimestampIsNotStoredAgainInABatchThatIsCutAnew(t 
 	s.wantError(h.send(owner, 1, 0, "AB"), ErrResent)
 	if again := h.send(owner, 2, 0, "B"); again.Err == nil {
 		known.Shows(t, "new-epoch-duplicates", "B was at offset 1, and is stored again at %d", again.Offset)
+	} else {
+		s.wantError(again, ErrResent)
+	}
+}
+
+func TestACopyIsRefusedThoughItsProducersEpochsHaveRunOut(t *testing.T) {
+	s, h := newStage(t), newHasty()
+	owner := s.found()
+	s.wantOffset(h.send(owner, math.MaxInt16, 0, "A"), 0)
+	s.wantError(h.send(owner, 0, 0, "A"), ErrOldProducerEpoch) // as librdkafka goes on
+	h.laterIDs++                                               // as Java does
+	if again := h.send(owner, 0, 0, "A"); again.Err == nil {
+		known.Shows(t, "new-epoch-duplicates", "under a new id, A is stored again at offset %d", again.Offset)
 	} else {
 		s.wantError(again, ErrResent)
 	}

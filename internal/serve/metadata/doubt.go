@@ -74,11 +74,30 @@ func (t *Tracker) dispelDoubt(ctx context.Context, sources ...catalog.Source) {
 			reads.Go(func() {
 				ctx, cancel := context.WithTimeout(ctx, policyLife)
 				defer cancel()
-				if asOf, err := t.Catalog.Confirm(ctx, source, t.now); err == nil { // Follow reports failures
+				read, now := source, t.now
+				if began := t.now(); age > policyLife/3 && age <= policyLife { // there may be no time for two reads in a row
+					read, now = readingAhead(source), func() time.Duration { return began }
+				}
+				if asOf, err := t.Catalog.Confirm(ctx, read, now); err == nil { // Follow reports failures
 					t.confirm(asOf)
 				}
 			})
 		}
+	}
+}
+
+// readingAhead reads the slot after the first that it is asked for at the same time. So its answers are only as recent as that call.
+func readingAhead(source catalog.Source) catalog.Source {
+	var second int64
+	var ahead func() ([]byte, error)
+	return func(ctx context.Context, slot int64) ([]byte, error) {
+		if ahead == nil {
+			second, ahead = slot+1, sync.OnceValues(func() ([]byte, error) { return source(ctx, slot+1) })
+			go ahead()
+		} else if slot == second {
+			return ahead()
+		}
+		return source(ctx, slot)
 	}
 }
 

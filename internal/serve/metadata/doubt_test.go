@@ -9,8 +9,11 @@ import (
 	"time"
 
 	"driftlog/internal/catalog"
+	"driftlog/internal/format"
 	"driftlog/internal/sleep"
+	"driftlog/internal/store/driver"
 	"driftlog/internal/timing"
+	"driftlog/test/known"
 )
 
 func TestOnlyACatalogThatCannotBeReadLeavesANodeInDoubt(t *testing.T) {
@@ -47,4 +50,44 @@ func TestOnlyACatalogThatCannotBeReadLeavesANodeInDoubt(t *testing.T) {
 			t.Error("it is still in doubt behind reads that are stuck")
 		}
 	})
+}
+
+// doubtedOnASlowStore has topics created together, while each read takes 12 s.
+func doubtedOnASlowStore(t *testing.T, topics ...string) (doubted bool) {
+	synctest.Test(t, func(t *testing.T) {
+		writer := catalog.New(driver.NewDriver(driver.NewMemory(), driver.DriverOptions{}), func() catalog.Layout { return catalog.Layout{} }, func() {})
+		tracker := &Tracker{Logger: slog.New(slog.DiscardHandler), Began: time.Now(), Catalog: catalog.New(nil, nil, func() {})}
+		tracker.admitted.Store(true)
+		go tracker.dispelDoubt(t.Context(), func(ctx context.Context, slot int64) ([]byte, error) {
+			if !sleep.For(ctx, 12*time.Second) {
+				return nil, ctx.Err()
+			}
+			return writer.ReadSlot(ctx, slot)
+		})
+		time.Sleep(30*time.Second + timing.Tick)
+		for _, topic := range topics {
+			if err := writer.Change(t.Context(), catalog.Create(topic, format.NewNonce(), 1, nil, func(int) int64 { return 0 })); err != nil {
+				t.Fatal(err)
+			}
+		}
+		for end := time.Now().Add(time.Minute); time.Now().Before(end); time.Sleep(timing.Tick) {
+			doubted = doubted || tracker.InDoubt()
+		}
+		if tracker.InDoubt() || tracker.Catalog.Snapshot().Slots() != writer.Snapshot().Slots() {
+			t.Error("it has not caught up")
+		}
+	})
+	return doubted
+}
+
+func TestAChangeToTheCatalogLeavesNoNodeInDoubtOnASlowStore(t *testing.T) {
+	if doubtedOnASlowStore(t, "payments") {
+		t.Error("it was in doubt")
+	}
+}
+
+func TestSeveralChangesToTheCatalogLeaveNoNodeInDoubtOnASlowStore(t *testing.T) {
+	if doubtedOnASlowStore(t, "payments", "refunds") {
+		known.Shows(t, "changes-on-a-slow-store", "it was in doubt after two")
+	}
 }

@@ -26,6 +26,7 @@ import (
 	"driftlog/internal/log/laneio"
 	"driftlog/internal/pause"
 	"driftlog/internal/serve/replica"
+	"driftlog/internal/timing"
 )
 
 // A Router is one node's way to its partitions' events.
@@ -114,6 +115,24 @@ func (rt *Router) readLive(ctx context.Context, reads []lane.Read, maxBytes int)
 		}
 		reads = reads[count:]
 	}
+	if len(doubted) > 0 && rt.View().Fitness.Silent && total > bytesOf(doubted) { // events that are sure to be right do not wait for a silent store
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, timing.Brief)
+		defer cancel()
+	}
+	rt.confirm(ctx, doubted)
+}
+
+func bytesOf(shares map[source][]*lane.Read) (bytes int) {
+	for _, reads := range shares {
+		for _, r := range reads {
+			bytes += r.Bytes
+		}
+	}
+	return bytes
+}
+
+func (rt *Router) confirm(ctx context.Context, doubted map[source][]*lane.Read) {
 	sideBySide(ctx, rt.Stacks, doubted, func(from source, reads []*lane.Read) {
 		switch {
 		case from.owned != nil:
