@@ -186,6 +186,9 @@ func (p *Produce) Annotate(try *Attempt, b batch.Batch, wallClock func() time.Ti
 		a.NoNewStart = try.lone && !a.RetriesLate
 		try.gapSince, a.Repeated = p.gaps.repeats(try.Partition, b)
 		a.Insisted = a.Repeated && p.Arrived-try.gapSince >= GapPatience
+		if lane.BeginsOwnEpoch(b) {
+			a.Sender.Connection = p.connection()
+		}
 		return
 	}
 	a.Sender = p.sender(b, wallClock)

@@ -36,6 +36,8 @@ func (r Request) SenderKey() uint64 { return r.Client().Key | 1 }
 // Sender is the key that the connection's first batch without idempotence was given.
 func (p *Produce) Sender() uint64 { return p.origin.client }
 
+func (p *Produce) connection() time.Duration { return p.origin.since.Sub(p.registry.TimeOf(0)) }
+
 func (p *Produce) sender(b batch.Batch, wallClock func() time.Time) lane.Sender {
 	c, o, acks := p.Conn, &p.origin, p.Acks
 	if o.client == 0 {
@@ -58,7 +60,7 @@ func (p *Produce) sender(b batch.Batch, wallClock func() time.Time) lane.Sender 
 		number = int64(p.CorrelationID)
 	}
 	return lane.Sender{
-		Client: o.client, Connected: o.since, Connection: o.since.Sub(c.registry.TimeOf(0)), Number: number,
+		Client: o.client, Connected: o.since, Connection: p.connection(), Number: number,
 		Spared:   acks == 0 || o.gets.Has(NoFence), // without acks, a refusal would lose all that is behind it
 		Numbered: acks != 0 && n != nil && !n.several.Load() && o.gets.Has(NumberedByRequest|NumberedByTime),
 		Arrived:  c.registry.TimeOf(p.Began),

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"driftlog/internal/batch"
+	"driftlog/internal/format"
 	"driftlog/internal/log/producers"
 )
 
@@ -12,7 +13,8 @@ import (
 // raises its epoch in all partitions, which brings the next refusal. This file ends that. See journal/bugs/l19-new-epochs.md.
 //
 // Its refusals come in rounds. A round begins with a match of a batch that was stored since the last round began. For true
-// copies each round takes another lost ack. A repeater's follow one another while nothing is wrong.
+// copies each round takes another lost ack, and so another connection or a late put. A repeater's follow one another
+// on one connection while nothing is wrong, and are called calm.
 
 const (
 	// mostResent is how many different batches are refused in a row, in one partition. Each refusal that a client hears rids it
@@ -26,7 +28,7 @@ const (
 	troubledPut, troubleLasts = time.Second, 30 * time.Second
 	// repeaterMemory is how long after its last match a repeater is still let in.
 	repeaterMemory = 15 * time.Minute
-	// maxResenders bounds an owner's memory of producers, and of their streaks. To forget one only has it refused for longer.
+	// maxResenders bounds an owner's memory of producers, their streaks and their connections. To forget one only has it refused for longer.
 	maxResenders = 1 << 12
 )
 
@@ -34,26 +36,30 @@ const (
 type resenders struct {
 	byID    map[int64]*resender
 	streaks map[producerOf]*streak
+	calm    map[connectionOf]*calmRounds
 	// No round is calm before calmFrom.
 	calmFrom time.Duration
 }
 
 type resender struct {
-	rounds int
-	// calm counts those since the last sign of trouble, and the idle ones among them.
-	calm calmRounds
+	// misses counts the signs that it has missed an ack.
+	rounds, misses int
 	// roundEpoch is that of the batch which began the last round.
 	roundEpoch int16
 	matchedAt  time.Duration
-	// repeats says that it has been seen to make an event twice, and wronged that it has been refused for such an event.
-	repeats, wronged bool
 }
 
-type calmRounds struct{ all, idle int }
+type connectionOf struct {
+	id         int64
+	node       format.NodeID
+	connection time.Duration
+}
 
-// letIn does not hold for even a known repeater's first round, or for those of an outage, since that is where its copies are.
-func (p *resender) letIn() bool {
-	return p.wronged || p.repeats && (p.calm.all > 1 || p.rounds > mostIdleRounds) || p.calm.idle > mostIdleRounds || p.rounds > mostRounds
+// calmRounds are those that one connection has had a part in, since the last sign of trouble.
+type calmRounds struct {
+	all, idle int
+	// producer is as it was after the connection's last match.
+	producer resender
 }
 
 // A streak is the matches in one partition, since the producer stored the batch at an offset.
@@ -63,8 +69,9 @@ type streak struct {
 	batches int
 	// The rest outlasts the batches that it stores.
 	matches   []match // the last mostResent
-	endless   bool
 	matchedAt time.Duration
+	// repeats says that it has made some event twice, and wronged that it has surely been refused a new one.
+	repeats, wronged bool
 }
 
 // A match is a stored event with which a producer tried to begin an epoch.
@@ -89,15 +96,27 @@ func (o *Owner) repeatsItself(a *Append, r *producers.Recall) bool {
 	if o.now-p.matchedAt >= repeaterMemory {
 		*p = resender{}
 	}
-	if p.matchedAt < o.resenders.calmFrom {
-		p.calm = calmRounds{}
-	}
-	if p.rounds == 0 || r.Entry.Epoch >= p.roundEpoch {
+	if p.matchedAt = o.now; p.rounds == 0 || r.Entry.Epoch >= p.roundEpoch {
 		p.rounds, p.roundEpoch = p.rounds+1, r.Batch.Epoch
-		p.calm = calmRounds{p.calm.all + 1, p.calm.idle + idleRoundsOf(r)}
 	}
-	p.matchedAt, p.repeats, p.wronged = o.now, p.repeats || r.Comparison.Repeats, s.add(r, o.now) || p.wronged
-	return s.endless || p.letIn()
+	s.add(r, o.now)
+	calm := o.countCalm(a, r, p)
+	return s.wronged || s.repeats && (calm.all > 1 || p.rounds > mostIdleRounds) || calm.idle > mostIdleRounds || p.rounds > mostRounds
+}
+
+func (o *Owner) countCalm(a *Append, r *producers.Recall, p *resender) calmRounds {
+	if a.Sender.Connection == 0 { // a node of an earlier build does not say
+		return calmRounds{}
+	}
+	c := remembered(&o.resenders.calm, connectionOf{a.Batch.ProducerID(), a.Sender.Node, a.Sender.Connection})
+	if last := c.producer; last.misses != p.misses || last.matchedAt < o.resenders.calmFrom || o.now-last.matchedAt >= repeaterMemory {
+		*c = calmRounds{}
+	}
+	if c.producer.rounds != p.rounds {
+		c.all, c.idle = c.all+1, c.idle+idleRoundsOf(r)
+	}
+	c.producer = *p
+	return *c
 }
 
 // idleRoundsOf counts none after an epoch of many batches. Its producer was getting on, and those show a repeater for what it is.
@@ -111,29 +130,27 @@ func idleRoundsOf(r *producers.Recall) int {
 	return 1
 }
 
-// add reports whether the match shows that its event was made twice.
-func (s *streak) add(r *producers.Recall, now time.Duration) (twice bool) {
+func (s *streak) add(r *producers.Recall, now time.Duration) {
 	if now-s.matchedAt >= repeaterMemory {
-		s.matches, s.endless = nil, false
+		s.matches, s.repeats, s.wronged = nil, false, false
 	}
 	if s.since != r.Entry.Offset {
 		s.since, s.last, s.batches = r.Entry.Offset, producers.BatchName{}, 0
 	}
 	// A producer that has stored a batch in the epoch of a match, or a later one, is done with that event. This is another like it.
 	event, exact := r.Comparison.First()
-	twice = exact && slices.ContainsFunc(s.matches, func(m match) bool { return m.event == event && m.epoch <= r.Entry.Epoch })
+	twice := exact && slices.ContainsFunc(s.matches, func(m match) bool { return m.event == event && m.epoch <= r.Entry.Epoch })
 	if r.Batch != s.last && r.Batch.Epoch >= s.last.Epoch {
 		s.last, s.batches = r.Batch, s.batches+1
 		s.matches = append(s.matches[max(0, len(s.matches)+1-mostResent):], match{event, r.Batch.Epoch})
 	}
-	s.matchedAt, s.endless = now, s.endless || s.batches > mostResent
-	return twice
+	s.matchedAt, s.repeats, s.wronged = now, s.repeats || r.Comparison.Repeats, s.wronged || twice || s.batches > mostResent
 }
 
 // missedAnAck is for a producer that has retried a stored batch, or not waited for one. It has cause to send copies.
 func (o *Owner) missedAnAck(a *Append) {
 	if p := o.resenders.byID[a.Batch.ProducerID()]; p != nil {
-		p.calm = calmRounds{}
+		p.misses++
 	}
 }
 

@@ -76,7 +76,7 @@ type Append struct {
 	Batch batch.Batch
 	// Digest is the [batch.Batch.Digest].
 	Digest uint32
-	// Sender is set for a batch without idempotence. A transactional one has only its Connected.
+	// Sender is set for a batch without idempotence. A transactional one has only its Connected, and one that [BeginsOwnEpoch] only its Connection.
 	Sender Sender
 	// Refusals are those of its connection, if it has no idempotence and wants an ack. They stay at that connection's node.
 	Refusals *Refusals

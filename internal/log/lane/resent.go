@@ -3,13 +3,18 @@ package lane
 import (
 	"time"
 
+	"driftlog/internal/batch"
 	"driftlog/internal/format"
 	"driftlog/internal/log/producers"
 )
 
-// mayBeResent reports whether the batch could be the first of an epoch that its producer has raised by itself.
+// BeginsOwnEpoch reports whether a batch is the first of an epoch that its producer has raised by itself.
+func BeginsOwnEpoch(b batch.Batch) bool {
+	return b.BaseSequence() == 0 && b.ProducerEpoch() > 0 && !b.Transactional()
+}
+
 func (a *Append) mayBeResent() bool {
-	return a.Batch.BaseSequence() == 0 && a.Batch.ProducerEpoch() > 0 && a.TransactionalID == "" && !a.OnlyRetry
+	return BeginsOwnEpoch(a.Batch) && a.TransactionalID == "" && !a.OnlyRetry
 }
 
 // beginsAfresh reports whether the first batch of a producer's new epoch is known to repeat nothing that its last epoch has stored.

@@ -22,6 +22,7 @@ type hasty struct {
 	start, step   int64
 	codec         batch.Codec
 	logAppendTime bool
+	connection    time.Duration
 	laterIDs      int64
 }
 
@@ -47,7 +48,7 @@ func (h hasty) batch(epoch int16, sequence int32, letters string) batch.Batch {
 }
 
 func (h hasty) send(owner *actor, epoch int16, sequence int32, letters string) *sent {
-	return owner.finish(owner.sendAs(Append{Batch: h.batch(epoch, sequence, letters), ClockMillis: 1}))
+	return owner.finish(owner.sendAs(Append{Batch: h.batch(epoch, sequence, letters), ClockMillis: 1, Sender: Sender{Connection: h.connection}}))
 }
 
 // store has batches stored in epoch 0, each at the offset of its sequence.
@@ -203,7 +204,6 @@ func TestCopiesAreRefusedInOneOutageAfterAnotherButNotForEver(t *testing.T) {
 	for round := range int16(mostRounds + 1) {
 		h.start++
 		s.wantOffset(h.send(owner, 2*round, 0, "A"), int64(round))
-		owner.noteWait(troubledPut)
 		if again := h.send(owner, 2*round+1, 0, "A"); round < mostRounds {
 			s.wantError(again, ErrResent)
 		} else {

@@ -145,7 +145,7 @@ func appendRequest(b []byte, t ticket, to Destination, a *lane.Append, clock own
 		b = wire.AppendUint64(append(b, flags|transactionFlag), uint64(clock.before(a.Sender.Connected)))
 		return append(append(wire.AppendUint16(b, uint16(len(id))), id...), a.Batch...)
 	}
-	if a.Sender.Client == 0 {
+	if a.Sender.Client == 0 && a.Sender.Connection == 0 {
 		return append(append(b, flags), a.Batch...)
 	}
 	b = wire.AppendUint64(append(b, flags|senderFlag), a.Sender.Client)

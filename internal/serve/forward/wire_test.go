@@ -48,3 +48,12 @@ func TestABatchThatIsNoNewStartSaysSoToTheOwner(t *testing.T) {
 		}
 	}
 }
+
+func TestAnIdempotentBatchCanNameItsConnectionToTheOwner(t *testing.T) {
+	sent, inlet := numbered(0, idempotent), &Inlet{intake: &Intake{now: time.Now}}
+	sent.Sender = lane.Sender{Connection: time.Second}
+	var got request
+	if _, whole := inlet.cutRequest(appendRequest(nil, 0, Destination{}, &sent, ownerClock{}, time.Time{}), &got); !whole || got.Sender.Connection != time.Second || got.Sender.Client != 0 {
+		t.Errorf("it arrives as %+v", got.Append)
+	}
+}
