@@ -259,6 +259,7 @@ T transactions, H a hang, S security, M memory, P a promise of time, and C a tes
 | [leave-refused](leave-refused.md) | A stopping node refuses a member's leave |
 | [listed-twice](listed-twice.md) | Java listed each transaction twice after a restart |
 | [kafka-python-commits-without](kafka-python-commits-without.md) | kafka-python commits a transaction whose batch has expired (narrowed) |
+| [compacted-needs-store](compacted-needs-store.md) | Three waits for a store that is slow or away (open in part) |
 | [dating-stall](dating-stall.md) | A late pack waited for a listing while appends waited for it |
 | [repeated-resources](repeated-resources.md) | A request that named one topic many times filled the catalog's queue |
 | [settings-dropped-by-an-old-node](settings-dropped-by-an-old-node.md) | A node of 7108f58 can drop a topic's newer settings (open) |
