@@ -23,6 +23,9 @@ A fetch from within the gap of its isolation level gets one marker, at the offse
 **The tests.** `TestAReaderThatHasMissedNoEventIsNotOutOfRange` tries every offset and start at both levels, in segments and in packs, and after all nodes have restarted.
 `TestAConsumerSkipsNothingOnceAllThatItHasReadHasExpired` has retention. The simulator checks that a reader which is served from before the start misses no event.
 
+An independent reading found that the search ran under the deletion's own deadline, so a pack that the store did not serve failed every try.
+It now gets 5 s, or half of the request's time: `TestATransactionalPartitionIsTrimmedThoughItsPacksAreNotServed`.
+
 ## The cost
 
 A trim of a partition that has had transactions first reads one chunk, of about 256 KiB at most, and more if that has only aborted events. Neighbours share their gets. Other partitions read nothing.
@@ -30,5 +33,5 @@ Each partition's state takes 24 more bytes of memory. The fields are hints, whic
 
 ## Where it does as Kafka does
 
-The reader is told that it is out of range if the gap is not known: an earlier build made the trim, or wrote the checkpoint or the move since the partition's last marker; the deleted events could not be read; or the reader is over 32 chunks of aborted events back.
+The reader is told that it is out of range if the gap is not known: an earlier build made the trim, or wrote the checkpoint or the move since the partition's last marker; the deleted events could not be read in time; or the reader is over 32 chunks of aborted events back.
 A client that compares its commit with ListOffsets, and resets by itself, asks no node about the gap.

@@ -84,7 +84,32 @@ func (l *Lane) Lookup(ctx context.Context, lookups []*lane.Lookup) {
 
 // DeleteRecords is [lane.DeleteRecords].
 func (l *Lane) DeleteRecords(ctx context.Context, deletions []*lane.Deletion) {
-	lane.DeleteRecords(ctx, (*host)(l), stored{&l.config}, deletions)
+	patience := gapPatience
+	if deadline, has := ctx.Deadline(); has {
+		patience = min(patience, time.Until(deadline)/2)
+	}
+	lane.DeleteRecords(ctx, (*host)(l), storedUntil{stored{&l.config}, time.Now().Add(patience)}, deletions)
+}
+
+// gapPatience bounds a deletion's search for its gaps. Those are hints, and the deletion must not run out of time for them.
+const gapPatience = 5 * time.Second
+
+// storedUntil gives up that search at some time.
+type storedUntil struct {
+	stored
+	until time.Time
+}
+
+func (s storedUntil) FindGaps(ctx context.Context, searches []archive.GapSearch) error {
+	ctx, cancel := context.WithDeadline(ctx, s.until)
+	defer cancel()
+	return s.stored.FindGaps(ctx, searches)
+}
+
+func (s storedUntil) Body(ctx context.Context, load fold.Load) ([]byte, error) {
+	ctx, cancel := context.WithDeadline(ctx, s.until)
+	defer cancel()
+	return s.stored.Body(ctx, load)
 }
 
 // DescribeProducers is [lane.Log.DescribeProducers] for each, after one confirmation for all.
