@@ -29,6 +29,9 @@ An owner whose lane has needs and is not listed now drops them, by a record in i
 
 Nothing waits for the frame that precedes an ack. If it is lost, or the coordinator changes, the commit's record lacks that batch until the part's owner says that its marker is committed.
 A copy with the coordinator's lane from that tenth of a second, and the partition's from just before the batch, passes. `TestAShardHearsOfABatchThoughItsFirstNoticeIsLost` is expected to fail.
-Left to try: have the coordinator ask each part's owner before it records a commit, at the price of a round trip between nodes.
+
+**A fix is written, and [set aside](../set-aside/commit-hears-its-parts.patch) until the simulator has run it.** Before it records a commit, the coordinator sends Check to each part's owner, which answers from memory. That answer's frame has its progress.
+It passes the coordinator's unit tests, and an earlier form passed the transactions' tests in virtual time. It costs each commit a round trip between nodes.
+While one of its partitions has no owner a commit is not recorded, so its other partitions wait too, and it aborts if that outlasts its timeout.
 
 A node, unlike `verify`, also misses the needs of a lane whose `transactional/` object is not in the copy, or that the store will not serve. It warns of the second.
