@@ -13,6 +13,10 @@ The handler queues a lookup, but queues the request again only if `target_node` 
 **So no server can prevent either.** Between the death and the failure the client asks no living node for anything that it waits for. All that a node can choose beforehand is the coordinator's address, and whichever it names can die
 an instant before the request. Only an address that outlives its node would do, which is a proxy's, and not a node's to give. `TestTwoClientsLoseACommitIfTheyCannotDialItsCoordinator` shows both clients against scripted brokers.
 
+**KafkaJS 2.2.4** did the same once in CI: it dialled the dead node six times in 8 s, though that node's lane had been taken after 0.3 s. The cause is inferred from its source, and has not been reproduced.
+`withBroker` (`brokerPool.js`) connects to a random broker before each FindCoordinator, outside its `try`. `findGroupCoordinator` retries that refusal without refreshing Metadata.
+So with three nodes each try has one chance in three of asking no living node, and five or six in a row end the commit. The test now expects that error of KafkaJS. Nodes that went on naming a dead coordinator would still fail it for the other clients.
+
 ## old-transactions-fail
 
 **"Unknown broker".** Before KIP-890, franz-go 1.22.4 finds the coordinator for AddPartitionsToTxn in `addPartitionsToTxnSharder.shard`, and finds it again by its id in `handleShardedReq`. If Metadata drops the id in between, the error is fatal.

@@ -88,6 +88,8 @@ func lostItsCommit(client Client, log string) bool {
 		return regexp.MustCompile(`(?m)^\S+ \S+ unable to dial: .*connection refused$`).MatchString(log)
 	case "kafka-python": // it has dropped the request, and waits for the answer
 		return regexp.MustCompile(`find a node to send a transactional request to.*KafkaConnectionError: Node coordinator-\d+ not ready`).MatchString(log)
+	case "kafkajs": // each of its six lookups has picked the dead node
+		return regexp.MustCompile(`(?s)\nKafkaJSNonRetriableError\s+Caused by: KafkaJSConnectionError: Connection error: connect ECONNREFUSED.*KafkaJSNumberOfRetriesExceeded.*retryCount: 5,`).MatchString(log)
 	}
 	return false
 }
