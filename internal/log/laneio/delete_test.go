@@ -15,10 +15,10 @@ import (
 	"driftlog/internal/store/driver"
 )
 
-// A packlessBucket answers no get from a pack.
-type packlessBucket struct{ store.Bucket }
+// A hangingBucket answers no get from a pack.
+type hangingBucket struct{ store.Bucket }
 
-func (b packlessBucket) Get(ctx context.Context, key string, r store.Range) ([]byte, error) {
+func (b hangingBucket) Get(ctx context.Context, key string, r store.Range) ([]byte, error) {
 	if strings.HasPrefix(key, format.PacksPrefix(0)) {
 		<-ctx.Done()
 		return nil, ctx.Err()
@@ -28,7 +28,7 @@ func (b packlessBucket) Get(ctx context.Context, key string, r store.Range) ([]b
 
 func TestATransactionalPartitionIsTrimmedThoughItsPacksAreNotServed(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		l := foundIn(t, packlessBucket{driver.NewMemory()}, 1<<20, new(endings))
+		l := foundIn(t, hangingBucket{driver.NewMemory()}, 1<<20, new(endings))
 		defer l.Abandon()
 		l.config.Tail.Begin(l.ID, l.Epoch, l.owner.State().Next)
 		l.stepper.Start() // and start no chores
