@@ -125,7 +125,7 @@ type place struct {
 func (p place) in() topicPartition { return topicPartition{p.Topic, p.Partition} }
 
 // resolve finds the position in the given partitions of a topic, or in all. One that lies
-// outside a partition becomes its start or end. It takes -N for offsets: [position.locate] counts events.
+// outside a partition becomes its start or end. It takes -N for offsets, and a time for the start: see [position.locate].
 func (p *position) resolve(ctx context.Context, admin *kadm.Client, topic string, partitions []int32) ([]place, error) {
 	detail, err := findTopic(ctx, admin, topic, partitions...)
 	if err != nil {
@@ -133,14 +133,7 @@ func (p *position) resolve(ctx context.Context, admin *kadm.Client, topic string
 	}
 	starts, startErr := admin.ListStartOffsets(ctx, topic)
 	ends, endErr := admin.ListEndOffsets(ctx, topic)
-	var timed kadm.ListedOffsets
-	if !p.time.IsZero() {
-		timed, err = admin.ListOffsetsAfterMilli(ctx, p.time.UnixMilli(), topic)
-	}
-	lists, unlisted := []kadm.ListedOffsets{starts, ends}, cmp.Or[error](startErr, endErr, err, kerr.LeaderNotAvailable)
-	if !p.time.IsZero() {
-		lists = append(lists, timed)
-	}
+	lists, unlisted := []kadm.ListedOffsets{starts, ends}, cmp.Or[error](startErr, endErr, kerr.LeaderNotAvailable)
 	var places []place
 	for _, partition := range detail.Partitions.Sorted() {
 		index := partition.Partition
@@ -155,10 +148,6 @@ func (p *position) resolve(ctx context.Context, admin *kadm.Client, topic string
 		start, end, offset := starts[topic][index].Offset, ends[topic][index].Offset, p.offset
 		if p.fromEnd {
 			offset += end
-		} else if !p.time.IsZero() {
-			if offset = timed[topic][index].Offset; offset < 0 { // no event is so late
-				offset = end
-			}
 		}
 		places = append(places, place{topic, index, min(max(offset, start), end), start, end})
 	}

@@ -12,8 +12,6 @@ import (
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kgo"
 	"github.com/twmb/franz-go/pkg/kmsg"
-
-	"driftlog/internal/sleep"
 )
 
 // Offsets are not events: transactions' markers take some, and compaction leaves gaps. So a position of -N is found by reading.
@@ -21,7 +19,7 @@ import (
 
 const (
 	countFetchBytes, countPartitionBytes = 16 << 20, 1 << 20
-	countFetchWait, countRetryPause      = 500 * time.Millisecond, 100 * time.Millisecond
+	countFetchWait                       = 500 * time.Millisecond
 )
 
 // An offsetRange runs from one offset up to another.
@@ -78,7 +76,9 @@ type eventCounter struct {
 // locate is resolve for a position that the user gave. With committed, -N counts no event of a transaction that has aborted or is open.
 func (p *position) locate(ctx context.Context, client *kgo.Client, topic string, partitions []int32, committed bool) ([]place, error) {
 	places, err := p.resolve(ctx, kadm.NewClient(client), topic, partitions)
-	if err != nil || !p.fromEnd || p.offset == 0 {
+	if err == nil && !p.time.IsZero() {
+		return places, seekTime(ctx, client, topic, p.time, places)
+	} else if err != nil || !p.fromEnd || p.offset == 0 {
 		return places, err
 	}
 	counter := eventCounter{client, topic, committed, map[int32]*countdown{}}
@@ -91,26 +91,16 @@ func (p *position) locate(ctx context.Context, client *kgo.Client, topic string,
 }
 
 func (e eventCounter) run(ctx context.Context) error {
-	admin := kadm.NewClient(e.client)
-	for advancedAt := time.Now(); len(e.countdowns) > 0; {
-		detail, err := findTopic(ctx, admin, e.topic)
-		if err != nil {
-			return err
-		}
+	done := func() bool { return len(e.countdowns) == 0 }
+	return askInRounds(ctx, e.client, e.topic, "reading its last events, to count them", done, func(detail kadm.TopicDetail) (bool, error) {
 		advanced, err := e.fetchAll(ctx, detail)
-		if refusal, refused := errors.AsType[*kerr.Error](err); refusal == kerr.OffsetOutOfRange {
-			e.followStarts(ctx, admin)
-		} else if refused && !refusal.Retriable {
-			return topicError(e.topic, fmt.Errorf("reading its last events, to count them: %w", err), "")
-		}
-		if advanced {
-			advancedAt = time.Now()
-		} else if time.Since(advancedAt) > clientPatience || !sleep.For(ctx, countRetryPause) {
-			return topicError(e.topic, fmt.Errorf("reading its last events, to count them: %w", cmp.Or[error](ctx.Err(), err, kerr.RequestTimedOut)), "")
+		if errors.Is(err, kerr.OffsetOutOfRange) {
+			e.followStarts(ctx, kadm.NewClient(e.client))
+			err = errors.New("they are being deleted")
 		}
 		maps.DeleteFunc(e.countdowns, func(_ int32, c *countdown) bool { return c.settle() })
-	}
-	return nil
+		return advanced, err
+	})
 }
 
 // followStarts is for events that are deleted during the count. If it fails, the next fetch is refused again.
