@@ -44,6 +44,8 @@ type CommitRequest struct {
 	Commits []Commit
 	// AsksIfOutdated adds one more to the answer: REBALANCE_IN_PROGRESS if a classic member's assignment is out of date, or nil. Earlier builds ignore it.
 	AsksIfOutdated bool `cbor:",omitempty"`
+	// Unawaited says that the client had hung up when its node read this.
+	Unawaited bool `cbor:",omitempty"`
 }
 
 func (r CommitRequest) apply(m *machine, ticket shard.Ticket) error {
@@ -67,7 +69,7 @@ func (r datedCommit) apply(m *machine, ticket shard.Ticket) error {
 	if err := g.admitCommits(plainCommit, r.From, r.Commits); err != nil {
 		return err
 	}
-	if m.recentCommits.overtook(r) {
+	if g.overtaken(r) {
 		return kerr.CoordinatorLoadInProgress
 	}
 	errs := make([]error, len(r.Commits))

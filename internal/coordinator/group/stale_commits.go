@@ -15,6 +15,7 @@ import (
 
 // A deputy may hold a commit whose client has given up on it, and has committed again through another node.
 // So a commit is refused if one of its partitions has since had another, which reached its node later.
+// The network may have held an unawaited commit for any time. So that may not follow another connection's, nor go back from one that is forgotten.
 
 // recentCommits has how each partition's last commit came, for longer than a deputy holds a request. The older half is forgotten at once.
 type recentCommits struct {
@@ -27,16 +28,21 @@ type groupPartition struct {
 	partition format.Partition
 }
 
-// overtook allows for the error in a time that has come from another node.
-func (rc *recentCommits) overtook(r datedCommit) bool {
+// overtaken allows for the error in a time that has come from another node.
+func (g *group) overtaken(r datedCommit) bool {
 	return r.arrival.ID != 0 && slices.ContainsFunc(r.Commits, func(commit Commit) bool {
-		key := groupPartition{r.Group, commit.Partition}
-		last, known := rc.recent[key]
-		if !known {
-			last, known = rc.older[key]
+		if last, known := g.machine.recentCommits.last(groupPartition{r.Group, commit.Partition}); known {
+			return last.ID != r.arrival.ID && (r.Unawaited || last.Since.Sub(r.arrival.Since) > timing.Tick)
 		}
-		return known && last.ID != r.arrival.ID && last.Since.Sub(r.arrival.Since) > timing.Tick
+		return r.Unawaited && commit.Offset < g.commits[commit.Partition].Offset
 	})
+}
+
+func (rc *recentCommits) last(key groupPartition) (last part.Connection, known bool) {
+	if last, known = rc.recent[key]; !known {
+		last, known = rc.older[key]
+	}
+	return last, known
 }
 
 func (rc *recentCommits) note(r datedCommit, p format.Partition, now time.Duration) {

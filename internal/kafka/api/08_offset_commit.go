@@ -66,6 +66,7 @@ func (s *Server) offsetCommit(c *call, req *kmsg.OffsetCommitRequest) {
 	version, permit, rejoins := req.Version, c.permit, c.conn.client.RejoinsIfRedirected()
 	serial := c.conn.committing.begin(s.now())
 	c.shardOrigin().Connection = part.Connection{ID: c.conn.id | 1, Since: s.transport.TimeOf(c.Arrived())}
+	commit.Unawaited = c.conn.Gone()
 	pending := ifAllowed(c.caller(), auth.Read, req.Group, c.groups().Commit, commit)
 	replyWhenStored(s, c, pending, func(errs []error, err error) kmsg.Response {
 		if c.conn.committing.end(); serial && err == nil {
