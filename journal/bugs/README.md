@@ -272,3 +272,5 @@ T transactions, H a hang, S security, M memory, P a promise of time, and C a tes
 | [commits-not-text](commits-not-text.md) | A commit's metadata that was not UTF-8 failed Python clients |
 | [abandoned-heartbeat](abandoned-heartbeat.md) | An abandoned heartbeat fenced a live KIP-848 member |
 | [static-new-topic](static-new-topic.md) | A static member that restarted with one more topic never read it |
+| [taken-while-subscribing](taken-while-subscribing.md) | Two members hold a partition after one has changed its subscription (open) |
+| [librdkafka-lost-sessions](librdkafka-lost-sessions.md) | librdkafka loses its session at a frozen coordinator (open) |
