@@ -1,6 +1,6 @@
 # librdkafka's close() commits past unread events of a transactional topic
 
-**This is fixed for consumers that subscribe and keep polling. [The rest](#what-is-left) is open, as `close-skips`.**
+**This is fixed for consumers that keep polling. [The rest](#what-is-left) is open, as `close-skips`.**
 
 **How it showed.** In an independent test of clients, a confluent-kafka consumer polled 3 of 20 events in ten transactions, and closed. Its commit was the partition's end.
 That held for releases 2.6.1, 2.16.1 and 2.17.0, under both group protocols, and on Kafka 4.4 too. It is [librdkafka 3400](https://github.com/confluentinc/librdkafka/issues/3400).
@@ -38,6 +38,12 @@ Two independent tests of the fix found members that kept polling and still skipp
 | It had sought back, to replay. | Its old commit passed for proof that its queue was empty. | After a step back, the commit has to go back too, or else the marker waits 8 s. |
 | A new group had two topics, and skipped all of the second. | A topic with no commit got 8 s, however busy the member was. | Its commits in its other partitions count, for up to 5 minutes. Those of the whole group would not do: a Quix Streams instance that restores its state would wait for the others. |
 
+## With assign()
+
+Such a consumer is no member, so nothing joined its fetches to its group. Its coordinator now remembers a librdkafka client that asks for stable commits, or commits, as no member, and answers for it as for a member.
+That lasts only while its connection is open and the group has no members. With a time limit instead, a script that had ended would hold up the next on its host. A monitor of a running group holds up nobody.
+The cost is that of members, below. An admin client that has set an empty group's commits, and stays connected, counts as its consumer.
+
 ## The tests
 
 `TestLibrdkafkaCommitsNothingUnreadOfATransactionalTopicWhenItCloses` and `TestLibrdkafkaReachesTheEndOfATransactionalTopic` have the real client. test/virtual/markers_test.go has the times.
@@ -47,13 +53,14 @@ Two independent tests of the fix found members that kept polling and still skipp
 A member reaches the end, and its lag falls to zero, one commit later. Any librdkafka reader may reach it one fetch later.
 A member that waits for the end before it commits waits 8 s, or 30 s if its group has commits in that topic. So Quix Streams takes up to 8 s longer to restore its state.
 A reader with the host and `client.id` of a member that is behind waits for that member. These waits are listed as `end-behind-a-commit`.
-A member that closes while the marker is held commits the marker's offset, and so can meet [commit-at-a-deleted-marker](commit-at-a-deleted-marker.md), which it could not before.
-The fix stays, since the old loss took only a close, and that one takes a group which stays away until the marker is deleted.
+A member that closes while the marker is held commits the marker's offset. That led to [commit-at-a-deleted-marker](commit-at-a-deleted-marker.md), which is fixed.
 A connection that has a marker held asks all 64 shards once a minute, and its group's shard twice a second. They answer from memory.
 
 ## What is left
 
-- A consumer that uses `assign()` is no member, so nothing joins its fetches to its group. A coordinator could remember who has committed without being one. That was not built: it would take a librdkafka admin client for such a consumer, and hold up its neighbours.
+- A consumer that uses `assign()` is not known if it gives its own offsets, reads uncommitted, or is connected to a deputy. A new coordinator does not know it either. Its next commit at the owner mends that, within a minute.
+- A new consumer that starts before its group's commit, as from `on_assign`, is cleared by that commit. To doubt it would delay every reader whose neighbour's group is ahead.
+- One that has been in no group, joins one, and reads on from the very same offsets is taken for none for up to a minute.
 - A member that has stopped polling looks just like one that has read everything and waits for its position. After the times above, the node takes it for the second.
 - On a connection that did not bring the events, as after a node's restart, only that partition's commit counts as progress. So a member that is busy with other partitions can get the marker too soon, as an independent test showed.
 - A member that two nodes see at different addresses, or whose coordinator is an earlier build, is taken for none.

@@ -12,5 +12,6 @@ It was undone after an independent reading. A batch that is sent after the timeo
 so its later batches are refused too, and aiokafka [commits without them](aiokafka-commits-the-rest.md). To be fenced is the lesser harm. The fix's tests had sent nothing after the timeout.
 
 **Left to try.** The same, once a refused batch aborts its transaction and a swept partition takes any sequence.
+A later test showed it of franz-go below KIP-890 too. That client might ask for the new epoch if its next Add got UNKNOWN_PRODUCER_ID. kafka-python would then abort every transaction, so the code would have to go by the client. That was not built.
 
 **The test.** `TestAProducerThatAsksForNoEpochGoesOnOnceItHasAbortedWhatTimedOut`.

@@ -48,6 +48,8 @@ type Coordinator struct {
 	config   Config
 	machines shard.Machines[*machine]
 	origin   *deputy.Origin
+	// alone is for [Coordinator.ForLoner].
+	alone *Client
 }
 
 // NewCoordinator makes groups a tenant of the host's shards.
@@ -86,7 +88,7 @@ func randomSeed() (seed [32]byte) {
 // For returns the same coordinator for one client's request, which gets NOT_COORDINATOR if its permit has run out.
 // That is checked in its turn at the shard, so nothing that is acknowledged after a pause comes before it.
 func (c *Coordinator) For(origin *deputy.Origin) *Coordinator {
-	return &Coordinator{c.config, c.machines, origin}
+	return &Coordinator{c.config, c.machines, origin, nil}
 }
 
 // Topics is the catalog by which commits are named.
@@ -203,6 +205,9 @@ func askHere[Answer any](c *Coordinator, id format.Shard, request Request) shard
 	return shard.Ask[Answer](c.machines, id, func(m *machine, ticket shard.Ticket) error {
 		if origin.Permit.Check() != nil {
 			return kerr.NotCoordinator
+		}
+		if c.alone != nil {
+			m.noteLoner(request, *c.alone, origin.Gone)
 		}
 		return request.apply(m, ticket)
 	})

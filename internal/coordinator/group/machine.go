@@ -58,6 +58,7 @@ type machine struct {
 	parts         parts
 	greedy        greedy
 	recentCommits recentCommits
+	loners        map[loner]bool
 
 	clock
 	noteDue    bool          // at the next tick, whether or not its turn has come

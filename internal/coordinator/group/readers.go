@@ -48,31 +48,37 @@ func (c *Coordinator) ProgressOf(ctx context.Context, ids []format.Shard, reader
 
 func (m *machine) listGroupsOf(reader Client, partitions []format.Partition) (listings []Listing) {
 	for _, g := range m.groups {
-		topics := g.topicsOf(reader)
-		if len(topics) == 0 {
-			continue
+		if topics := g.topicsOf(reader); len(topics) > 0 {
+			listings = append(listings, g.progressOf(reader, topics, partitions))
 		}
-		progress := &Progress{Shard: format.ShardOf(g.name), Commits: make([]int64, len(partitions)), Marks: make([]int64, len(partitions))}
-		mark, committed := int64(0), map[format.TopicID]bool{}
-		for p, commit := range g.commits {
-			mark, committed[p.Topic] = mark+commit.Offset+1, true
-		}
-		ownMarks := sync.OnceValue(func() map[format.Partition]int64 { return g.ownMarksOf(reader) })
-		for i, p := range partitions {
-			if progress.Marks[i] = mark; !committed[p.Topic] {
-				progress.Marks[i] = -ownMarks()[p]
-			}
-			if topic := m.topics.TopicByID(p.Topic); topic != nil && !topics[topic.Name] {
-				progress.Commits[i] = math.MaxInt64
-			} else if commit, ok := g.commits[p]; ok {
-				progress.Commits[i] = commit.Offset
-			} else {
-				progress.Commits[i] = -1
-			}
-		}
-		listings = append(listings, Listing{Group: g.name, Progress: progress})
+	}
+	for name, topics := range m.lonersTopics(reader) {
+		listings = append(listings, m.group(name).progressOf(reader, topics, partitions))
 	}
 	return listings
+}
+
+// progressOf is for a reader that may commit in some topics.
+func (g *group) progressOf(reader Client, topics map[string]bool, partitions []format.Partition) Listing {
+	progress := &Progress{Shard: format.ShardOf(g.name), Commits: make([]int64, len(partitions)), Marks: make([]int64, len(partitions))}
+	mark, committed := int64(0), map[format.TopicID]bool{}
+	for p, commit := range g.commits {
+		mark, committed[p.Topic] = mark+commit.Offset+1, true
+	}
+	ownMarks := sync.OnceValue(func() map[format.Partition]int64 { return g.ownMarksOf(reader) })
+	for i, p := range partitions {
+		if progress.Marks[i] = mark; !committed[p.Topic] {
+			progress.Marks[i] = -ownMarks()[p]
+		}
+		if topic := g.machine.topics.TopicByID(p.Topic); topic != nil && !topics[topic.Name] {
+			progress.Commits[i] = math.MaxInt64
+		} else if commit, ok := g.commits[p]; ok {
+			progress.Commits[i] = commit.Offset
+		} else {
+			progress.Commits[i] = -1
+		}
+	}
+	return Listing{Group: g.name, Progress: progress}
 }
 
 // ownMarksOf has, for each partition of the members with a client's id and host, a mark of the commits in all that member's partitions.

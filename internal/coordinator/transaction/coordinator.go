@@ -130,7 +130,7 @@ func (c *Coordinator) Hear(id format.Shard, messages ...part.Message) {
 }
 
 func ask[Answer any](c *Coordinator, id format.Shard, kind byte, request Request) shard.Pending[Answer] {
-	if c.config.Deputy.Takes(id) {
+	if c.config.Deputy.TakesFrom(c.origin, id) {
 		return deputy.Ask[Answer](c.config.Deputy, id, c.origin, append([]byte{kind}, deputy.Encode(request)...))
 	}
 	return askHere[Answer](c, id, request)

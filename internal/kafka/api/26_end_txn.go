@@ -24,6 +24,7 @@ func (s *Server) endTxn(c *call, req *kmsg.EndTxnRequest) {
 	}
 	c.showConnection()
 	c.dateByAdd(req.ProducerID)
+	c.shardOrigin().Final = end.SentOnce
 	c.RaiseCharge(c.Charged() + footprintOf(req).bytes())
 	ask := func(end transaction.EndRequest) shard.Pending[transaction.Epoch] {
 		if end.NeedsSpare() {
@@ -54,7 +55,11 @@ func (s *Server) endTxn(c *call, req *kmsg.EndTxnRequest) {
 		}
 	}
 	if end.SentOnce {
-		replyAfterRepeats(c, attempt, respond, endPatience, kerr.NotCoordinator, kerr.CoordinatorLoadInProgress, kerr.ConcurrentTransactions)
+		s.transactors.endings.Add(1)
+		replyAfterRepeats(c, attempt, func(next transaction.Epoch, err error) kmsg.Response {
+			s.transactors.endings.Add(-1)
+			return respond(next, err)
+		}, endPatience, kerr.NotCoordinator, kerr.CoordinatorLoadInProgress, kerr.ConcurrentTransactions)
 	} else {
 		replyWhenStored(s, c, attempt(), respond)
 	}

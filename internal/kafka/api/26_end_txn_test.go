@@ -96,6 +96,22 @@ func TestANodeRepeatsKafkaJSsCommitIfTheCoordinatorChangesUnderIt(t *testing.T) 
 	}
 }
 
+func TestAStopWaitsForKafkaJSsCommit(t *testing.T) {
+	inVirtualTime(t, Config{}, func(t *testing.T, s *testServer) {
+		p, c, began := s.dial().addOffsets(), s.dial(), time.Now()
+		end := &kmsg.EndTxnRequest{Version: 1, TransactionalID: p.TransactionalID, ProducerID: p.ID, ProducerEpoch: p.Epoch, Commit: true}
+		s.groups.closeAll()
+		time.AfterFunc(time.Second, s.groups.takeOver)
+		c.sent++
+		c.write(kmsg.NewRequestFormatter(kmsg.FormatterClientID("kafkajs")).AppendRequest(nil, end, c.sent))
+		synctest.Wait()
+		if s.AwaitEndings(t.Context()); time.Since(began) < time.Second {
+			t.Error("it has not waited")
+		}
+		expectCode(t, "the commit", receive[*kmsg.EndTxnResponse](c, end).ErrorCode, nil)
+	})
+}
+
 func TestKafkaJSsCommitOutlastsALateMarker(t *testing.T) {
 	for clientID, want := range map[string]*kerr.Error{"kafkajs": nil, "one-that-repeats": kerr.ConcurrentTransactions} {
 		inVirtualTime(t, Config{}, func(t *testing.T, s *testServer) {

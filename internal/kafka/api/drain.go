@@ -60,3 +60,10 @@ func (s *Server) RefusedEarly() int64 { return s.drain.Refused() }
 func (s *Server) DrainGroupMembers(ctx context.Context, left time.Time) {
 	sleep(ctx, s.nodes.MembersNeed(s.clients, time.Since(left)))
 }
+
+// AwaitEndings returns once no EndTxn is under way that its client would not repeat, or the context ends.
+func (s *Server) AwaitEndings(ctx context.Context) {
+	for s.transactors.endings.Load() > 0 && ctx.Err() == nil {
+		sleep(ctx, compat.WireGap)
+	}
+}

@@ -19,7 +19,12 @@ import (
 )
 
 // groups is the coordinator, for as long as the call and its permit last.
-func (c *call) groups() *group.Coordinator { return c.conn.server.config.Groups.For(c.shardOrigin()) }
+func (c *call) groups() *group.Coordinator {
+	if c.conn.client.MayReadAlone() {
+		return c.conn.server.config.Groups.ForLoner(c.shardOrigin(), c.client())
+	}
+	return c.conn.server.config.Groups.For(c.shardOrigin())
+}
 
 func (c *call) shardOrigin() *deputy.Origin {
 	if c.origin == nil {

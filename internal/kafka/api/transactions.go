@@ -148,6 +148,8 @@ type transactionState struct {
 type transactors struct {
 	mu   sync.Mutex
 	byID map[int64]map[*conn]bool
+	// endings is for [Server.AwaitEndings].
+	endings atomic.Int32
 }
 
 // A transactor is guarded by transactors.mu. Only its connection's reader changes id and joined, so that reads them freely.

@@ -60,6 +60,9 @@ func (f *Fetch) isKafkaGo() bool {
 // NoteListOffsets is told the version of each.
 func (c *Conn) NoteListOffsets(version int16) { c.listedAsKafkaGo.Store(version == 1) }
 
+// MayReadAlone is true of a client whose markers are held, unless it has shown itself a group's member.
+func (c *Conn) MayReadAlone() bool { return c.Gets(HeldMarkers) && !c.IsMember() }
+
 // HidesMarkers reports whether the fetch's reads have to go through Resume, Skip and Screen.
 func (f *Fetch) HidesMarkers() bool { return f.hidesMarkers }
 
