@@ -139,8 +139,8 @@ func (c *Core) Received(from format.NodeID, m links.Message) {
 	}
 	if m.Echo != 0 {
 		c.fitness.Echoed(from, m.Arrived-m.Echo)
-	} else if m.IsPing() {
-		c.fitness.Referred(m.Signs.Referrals, c.self.Broker)
+	} else if peer := c.nodes.Node(from); m.IsPing() && peer != nil {
+		c.fitness.Pinged(m.Signs.Referrals, peer.Broker, c.self.Broker)
 	}
 }
 

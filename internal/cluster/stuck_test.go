@@ -31,13 +31,15 @@ type ailments struct {
 	reached, left bool
 	// told is what it tells a client in the next tick.
 	told fitness.Referrals
+	// served has clients use it, whatever it owns.
+	served bool
 	// roll is what its kernel says of clients' machines.
 	roll fitness.RollCall
 }
 
 // work stands in for the node's clients, its lanes' puts and its probes.
 func (n *network) work(node *testNode) {
-	node.local.Owned, node.local.Clients = nil, fitness.Clients{Asked: node.asked && !node.cut, Reached: node.reached && !node.cut, Left: node.left}
+	node.local.Owned, node.local.Clients = nil, fitness.Clients{Asked: node.asked && !node.cut, Reached: node.reached && !node.cut, Left: node.left, Served: node.served}
 	if k := &node.local.Clients; node.told != (fitness.Referrals{}) {
 		k.Asked, k.Referrals, node.told = true, node.told, fitness.Referrals{}
 	}

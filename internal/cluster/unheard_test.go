@@ -48,3 +48,15 @@ func TestOneSilentMachineKeepsANodeOutForOnlyAMinute(t *testing.T) {
 	n.run(blindSpell + time.Second)
 	n.wantUnvisitedFor(nil, time.Minute)
 }
+
+func TestABusyNeighbourWithTheSameBitSendsNoClient(t *testing.T) {
+	n := busyNetwork(t, 3, 0, 1, 2)
+	victim := n.owner(0)
+	n.addAs(victim.self.Broker + 64).served = true
+	n.run(10 * time.Second)
+	victim.cut = true
+	n.run(missedAfter + time.Second)
+	n.wantUnvisited(victim)
+	n.run(blindSpell)
+	n.wantUnvisitedFor(nil, 20*time.Second)
+}

@@ -22,6 +22,7 @@ A paused client's machine still acknowledges replies and keep-alives. So after 2
 It comes back when a witness answers or a client comes. Otherwise it waits a minute for one machine, and for several until their connections time out.
 
 A ping has no room for a new field that commit 5b3c11be would skip, and its `Served` lingers for 1.5 s, or 6.5 s with a waiting fetch. So a node that has had a request sets its own bit among the nodes that it has named. Old nodes read only their own bit.
+Two ids can share a bit. At first a busy node then kept such a neighbour out of the maps, once that had left them: `TestABusyNeighbourWithTheSameBitSendsNoClient`. Beside an old node it still can, until a client comes there.
 
 ## Wrong guesses
 

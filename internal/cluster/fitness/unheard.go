@@ -39,3 +39,12 @@ func (u *unheard) several() bool { return u.machines > 1 }
 func (u *unheard) showsCut(expected bool, leftAt, now time.Duration) bool {
 	return (u.several() || u.machines > 0 && expected) && u.since.after(max(leftAt, now-missedAfter)) && u.elsewhere.within(justNow, now)
 }
+
+// Pinged takes a neighbour's referrals, with its broker id and this node's. That it names itself sends no client here, even if the two share a bit.
+func (j *Judge) Pinged(r Referrals, from, to int32) {
+	if r != (Referrals{}) {
+		j.visits.unheard.elsewhere.mark(j.now)
+	}
+	r.Named = r.Named&^(1<<(from%64)) | r.Sent
+	j.Referred(r, to)
+}

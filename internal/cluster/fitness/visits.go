@@ -199,9 +199,6 @@ func (j *Judge) justDeserted() bool {
 // Referred takes a neighbour's ping, for the node with a broker id. Its client may have got here before the ping.
 func (j *Judge) Referred(r Referrals, broker int32) {
 	v, bit := &j.visits, uint64(1)<<(broker%64)
-	if r != (Referrals{}) {
-		v.unheard.elsewhere.mark(j.now)
-	}
 	if v.absent || v.came.within(lately, j.now) || v.awaited.within(missedFor, j.now) || j.justDeserted() {
 		return
 	}
