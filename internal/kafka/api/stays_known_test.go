@@ -77,3 +77,24 @@ func TestFranzGoOutlivesAProxyThatHidesAReset(t *testing.T) {
 		time.Sleep(time.Minute) // for its last requests
 	})
 }
+
+// A hand-over has taken so long that two batches are refused. The client sends another before it has read that.
+func TestABatchThatCrossesALastRefusalIsAnswered(t *testing.T) {
+	inVirtualTime(t, Config{}, func(t *testing.T, s *testServer) {
+		s.fake.change(func() { s.fake.holding = true })
+		c, req := s.dialAs("librdkafka", "2.16.1"), produceRequest(10, "events", eventOf(1))
+		c.send(req)
+		c.send(req)
+		s.refuseHeld(2)
+		s.fake.stopHolding()
+		for range 2 {
+			c.produced(req)
+		}
+		go func() { _, _ = c.Conn.Write(frameOf(req, 0)) }() // a pipe has no buffer, so this waits for the node
+		if _, err := readFrame(c.Conn); err == io.EOF {
+			known.Shows(t, "rolling-restart-librdkafka", "the connection ended")
+		} else if err != nil {
+			t.Error(err)
+		}
+	})
+}
