@@ -134,13 +134,17 @@ func (c *Core) Tick(now time.Duration, local Local) []links.Envelope {
 
 // Received takes a message from a peer.
 func (c *Core) Received(from format.NodeID, m links.Message) {
+	if m.Heard != (fitness.Machines{}) {
+		c.fitness.HeardElsewhere(m.Heard)
+		return
+	}
 	for _, statement := range c.nodes.Received(from, m) {
 		c.noteClaims(statement)
 	}
 	if m.Echo != 0 {
 		c.fitness.Echoed(from, m.Arrived-m.Echo)
-	} else if peer := c.nodes.Node(from); m.IsPing() && peer != nil {
-		c.fitness.Pinged(m.Signs.Referrals, peer.Broker, c.self.Broker)
+	} else if m.IsPing() {
+		c.fitness.Referred(m.Signs.Referrals, c.self.Broker)
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"driftlog/internal/cluster/fitness"
+	"driftlog/internal/cluster/links"
 	"driftlog/internal/cluster/routing"
 	"driftlog/internal/format"
 	"driftlog/internal/log/lane"
@@ -18,8 +19,8 @@ func (c *Core) judge(awake time.Duration) {
 		Clients: c.local.Clients, Ready: c.self.Condition == format.Ready, Named: c.isNamed(), Owns: len(c.claims) > 0,
 		Pressed: c.local.Pressed, Reading: max(c.local.Reading, c.coldFor()), Refused: c.local.Refused,
 	}
-	if work.Clients.Requested {
-		work.Clients.Named |= 1 << (c.self.Broker % 64)
+	if heard := work.Clients.Heard; heard != (fitness.Machines{}) {
+		c.links.Send(links.Everyone, links.Message{Heard: heard})
 	}
 	for _, claim := range c.claims {
 		work.Coordinates = work.Coordinates || claim.Holdings.Shards != 0

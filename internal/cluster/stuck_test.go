@@ -31,15 +31,15 @@ type ailments struct {
 	reached, left bool
 	// told is what it tells a client in the next tick.
 	told fitness.Referrals
-	// served has clients use it, whatever it owns.
-	served bool
+	// machine is the bit of its clients' address.
+	machine uint8
 	// roll is what its kernel says of clients' machines.
 	roll fitness.RollCall
 }
 
 // work stands in for the node's clients, its lanes' puts and its probes.
 func (n *network) work(node *testNode) {
-	node.local.Owned, node.local.Clients = nil, fitness.Clients{Asked: node.asked && !node.cut, Reached: node.reached && !node.cut, Left: node.left, Served: node.served}
+	node.local.Owned, node.local.Clients = nil, fitness.Clients{Asked: node.asked && !node.cut, Reached: node.reached && !node.cut, Left: node.left}
 	if k := &node.local.Clients; node.told != (fitness.Referrals{}) {
 		k.Asked, k.Referrals, node.told = true, node.told, fitness.Referrals{}
 	}
@@ -59,7 +59,12 @@ func (n *network) work(node *testNode) {
 		node.local.Owned, node.local.Clients.Served = append(node.local.Owned, signs), node.local.Clients.Served || n.busy[id] && !node.cut
 	}
 	node.stuckSince, node.left, node.local.Clients.Connected = since, false, node.local.Clients.Served
-	node.local.Clients.Requested, node.local.Clients.RollCall = node.local.Clients.Served, node.roll
+	if node.local.Clients.RollCall = node.roll; node.roll.Silent > 0 {
+		node.local.Clients.Missed.Add(node.machine)
+	}
+	if node.local.Clients.Served {
+		node.local.Clients.Heard.Add(node.machine)
+	}
 	node.probe()
 	if n.now%time.Second == 0 && node.View().Fitness.CallSelf {
 		node.fitness.CalledSelf(!node.shut)

@@ -49,14 +49,19 @@ func TestOneSilentMachineKeepsANodeOutForOnlyAMinute(t *testing.T) {
 	n.wantUnvisitedFor(nil, time.Minute)
 }
 
-func TestABusyNeighbourWithTheSameBitSendsNoClient(t *testing.T) {
-	n := busyNetwork(t, 3, 0, 1, 2)
-	victim := n.owner(0)
-	n.addAs(victim.self.Broker + 64).served = true
-	n.run(10 * time.Second)
-	victim.cut = true
-	n.run(missedAfter + time.Second)
-	n.wantUnvisited(victim)
-	n.run(blindSpell)
-	n.wantUnvisitedFor(nil, 20*time.Second)
+func TestAMachineWhoseOwnNetworkBlinksMovesNothing(t *testing.T) {
+	for lasts := 500 * time.Millisecond; lasts <= 1500*time.Millisecond; lasts += 100 * time.Millisecond {
+		n := busyNetwork(t, 3, 0, 1, 2)
+		victim, others := n.owner(0), n.but(n.owner(0))
+		victim.cut, others[0].machine, others[1].machine = true, 1, 1    // another machine goes on there
+		for began := n.now; n.now-began < 2*lasts; n.run(TickInterval) { // TCP tries here again only as much later
+			if n.now-began >= 600*time.Millisecond {
+				victim.roll.Silent = 1
+			}
+			if n.now-began >= lasts {
+				others[0].machine = 0
+			}
+			n.wantUnvisited()
+		}
+	}
 }

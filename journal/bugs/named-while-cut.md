@@ -16,13 +16,21 @@ A paused client's machine still acknowledges replies and keep-alives. So after 2
 | Every witness's machine has owed an answer for 400 ms and two round trips. | A site that goes down, while an idle client elsewhere still has its connection. |
 | Two clients, by address and `client.id`, fell silent together. | One bad client, and machines that die one after another. |
 | No request of any kind has come since. | A node that new clients can reach. |
-| A neighbour has had a request in the last 200 ms. | A failure on the clients' side, which all nodes see at once. |
+| One of those machines has kept sending requests to a neighbour meanwhile. | A failure on the clients' side. |
 | If it is one machine, its clients had come steadily. | A verdict that their silence would not have led to anyway, 3 s later. |
 
 It comes back when a witness answers or a client comes. Otherwise it waits a minute for one machine, and for several until their connections time out.
 
-A ping has no room for a new field that commit 5b3c11be would skip, and its `Served` lingers for 1.5 s, or 6.5 s with a waiting fetch. So a node that has had a request sets its own bit among the nodes that it has named. Old nodes read only their own bit.
-Two ids can share a bit. At first a busy node then kept such a neighbour out of the maps, once that had left them: `TestABusyNeighbourWithTheSameBitSendsNoClient`. Beside an old node it still can, until a client comes there.
+A node tells its neighbours at each tick which machines it has had requests from, as 256 bits of their addresses' hashes. A ping has no room for a field that commit 5b3c11be would skip, so that travels as an offer for a lane that cannot exist.
+Old nodes drop it and send none, so a node whose neighbours are all old takes the 3.5 s.
+
+## What the first form broke
+
+It took any request at a neighbour for proof that clients were well. An independent test of nodes then dropped one client machine's packets for 1.2 s, while another machine used a single node.
+Two sound nodes of three left the brokers. Aliases made librdkafka drop its requests there: 117 events without idempotence were stored twice, and 101 sends without retries failed. Once a transaction's commit hung, which was not traced.
+The end of a blink did it too, since TCP tries one node again sooner than another.
+
+So a silent machine itself must be heard elsewhere, in each 200 ms of its debt and the next. The tests are `TestNoNodeLeavesTheMapsWhenItsOnlyClientsLoseTheirNetworkForAMoment` and `TestAMachineWhoseOwnNetworkBlinksMovesNothing`.
 
 ## Wrong guesses
 
@@ -34,7 +42,7 @@ Stock franz-go's acks also took as long as the cut. In virtual time we saw that 
 
 ## Figures
 
-These are that check's runs, each with a new seed, on seven cores.
+These are that check's runs, each with a new seed, on seven cores. They are of the first form.
 
 | | before | after |
 |---|--:|--:|
@@ -46,10 +54,9 @@ These are that check's runs, each with a new seed, on seven cores.
 **Tests.** `TestANodeThatOnlyClientsCannotReachIsOfferedToNobodyFromTwoSecondsOnUntilTheyCan` fails without the fix.
 `TestARollCallFindsSilenceOnlyIfSeveralClientsFallSilentTogetherAndNoneAnswers`, `TestSilentMachinesMoveNothingIfTheyMayHaveDied` and `TestNoNodeLeavesTheMapsWhenAllClientsMachinesVanish` have the conditions, and `TestTheKernelTellsAnIdleClientFromOneThatIsCutOff` the kernel.
 
-**The cost.** A node sends up to 36 keep-alives a second. If the only machines that are connected to a sound node lose power together, it is `deserted` until a client comes, or for a minute, or up to ten if they are several.
-That can begin [`stale-watermarks`](stale-watermarks.md).
+**The cost.** A node sends up to 36 keep-alives a second, and each neighbour up to 20 small messages. One pair of addresses in 256 shares a bit, and one's blink can then pass for a cut.
 
 ## What is left
 
-A proxy that ends TCP itself answers for its clients. One client alone proves nothing, and other systems than Linux are not asked. There the 3.5 s remain, and so do `cut-coordinator` and `queued-dials` in full.
+A proxy that ends TCP itself answers for its clients. One client alone proves nothing, nor do clients that send other nodes under five requests a second, and other systems than Linux are not asked. There the 3.5 s remain, and so do `cut-coordinator` and `queued-dials` in full.
 A witness with no bytes under way is asked only after a second, which is Linux's least, so with several machines the verdict takes 1.5 s.

@@ -4,6 +4,7 @@ package virtual_test
 
 import (
 	"net"
+	"net/netip"
 	"slices"
 	"strconv"
 	"testing"
@@ -17,16 +18,17 @@ import (
 
 const spread = 24
 
-// keepAppending has a new client append to every partition ten times a second, until the test ends.
-func keepAppending(t *testing.T, c *virtual.Cluster) {
+// keepAppending has a new client append to the first partitions ten times a second, until the test ends.
+func keepAppending(t *testing.T, c *virtual.Cluster, partitions int32) virtual.Client {
 	producer := placingProducer(c)
 	go func() {
 		for ; t.Context().Err() == nil; time.Sleep(100 * time.Millisecond) {
-			for p := range int32(spread) {
+			for p := range partitions {
 				producer.TryProduce(t.Context(), &kgo.Record{Topic: orders, Partition: p}, nil)
 			}
 		}
 	}()
+	return producer
 }
 
 // offered asks one node whether it names another as a leader, and lists it as a broker, to a new client.
@@ -54,7 +56,7 @@ func busyCluster(t *testing.T, c *virtual.Cluster, shape virtual.Option) (owner,
 	nodes := c.Start(3, shape)
 	c.CreateTopic(orders, spread)
 	for range 3 {
-		keepAppending(t, c)
+		keepAppending(t, c, spread)
 	}
 	time.Sleep(10 * time.Second)
 	owner = c.Owner(orders, 0)
@@ -96,6 +98,26 @@ func TestNoNodeLeavesTheMapsWhenAllClientsMachinesVanish(t *testing.T) {
 			for _, n := range c.Nodes() {
 				if n.Metric("driftlog_unvisited") > 0 {
 					t.Fatalf("%v has left after %v", n, time.Since(began))
+				}
+			}
+		}
+	})
+}
+
+func TestNoNodeLeavesTheMapsWhenItsOnlyClientsLoseTheirNetworkForAMoment(t *testing.T) {
+	virtual.Run(t, func(t *testing.T, c *virtual.Cluster) {
+		c.Start(3, shapes["three-lanes"])
+		c.CreateTopic(orders, spread)
+		keepAppending(t, c, 1)
+		site := []netip.Addr{keepAppending(t, c, spread).Host.IP, keepAppending(t, c, spread).Host.IP}
+		for _, lasts := range []time.Duration{1200 * time.Millisecond, 2500 * time.Millisecond} {
+			time.Sleep(5 * time.Second)
+			time.AfterFunc(lasts, c.Network.Cut(func(a, _ netip.Addr) bool { return slices.Contains(site, a) }))
+			for began := time.Now(); time.Since(began) < 3*time.Second; time.Sleep(100 * time.Millisecond) {
+				for _, n := range c.Nodes() {
+					if n.Metric("driftlog_unvisited") > 0 {
+						t.Fatalf("%v has left after %v of %v", n, time.Since(began), lasts)
+					}
 				}
 			}
 		}

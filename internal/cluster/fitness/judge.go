@@ -261,7 +261,7 @@ func (j *Judge) Verdict() Verdict {
 		Silent: j.silent(), Refusing: j.work.Store.Silence > refuseAfter, Storeless: j.storeless,
 		Outpaced: j.outpaced(), Relieves: j.relieves,
 		Delays: j.signs.Delays, Probe: j.wantedProbe(), DropProbe: j.probeFailed(),
-		Unvisited: unvisited, CallSelf: j.wantsCall(), Answers: v.answered.happened && !v.shut(), Shut: unvisited && (v.shut() || v.unheard.machines > 0),
+		Unvisited: unvisited, CallSelf: j.wantsCall(), Answers: v.answered.happened && !v.shut(), Shut: unvisited && (v.shut() || v.unheard.cut > 0),
 	}
 }
 

@@ -1,50 +1,93 @@
 package fitness
 
-import "time"
+import (
+	"hash/crc32"
+	"slices"
+	"time"
+)
 
-// When all its clients' machines stop answering a node, they are cut off from it, or else they have died. It leaves the maps
-// at once only if requests still come to a neighbour, so a failure on the clients' side moves nothing.
+// When all its clients' machines stop answering a node, they are cut off from it, or else they have failed themselves. It leaves the maps
+// at once only if one of those very machines keeps sending requests to a neighbour meanwhile. One whose own network blinks does not.
 
-// justNow is less than a roll call takes, by more than the time between two pings. So a request that a ping has told of since then came after the silence began.
-const justNow = 200 * time.Millisecond
+const (
+	// A roll call finds a machine silent once it has owed an answer for two glimpses. It must be heard elsewhere in both, and in the next.
+	glimpse  = 200 * time.Millisecond
+	glimpses = 3
+)
+
+// Machines is a set of clients' addresses, with a bit for each hash.
+type Machines [32]byte
+
+// MachineBit is an address's place among [Machines].
+func MachineBit(host string) uint8 { return uint8(crc32.ChecksumIEEE([]byte(host))) }
+
+// Add takes a [MachineBit].
+func (m *Machines) Add(bit uint8) { m[bit/8] |= 1 << (bit % 8) }
+
+func (m Machines) overlaps(other Machines) bool {
+	for i := range m {
+		if m[i]&other[i] != 0 {
+			return true
+		}
+	}
+	return false
+}
 
 // A RollCall is what the kernel says of the machines whose clients have been served here, while no request comes.
 type RollCall struct {
-	// Silent is how many have stopped answering together. It is 0 if any other may still answer, or if they have only one client.
+	// Silent is how many have stopped answering together, and Missed are those. There are none if any other may still answer, or if they have only one client.
 	Silent int
+	Missed Machines
 	// Answered says that one which had stopped has just been heard again.
 	Answered bool
 }
 
+// A hearsay is the machines that a neighbour has just had requests from.
+type hearsay struct {
+	Machines
+	at time.Duration
+}
+
 type unheard struct {
-	// machines is [RollCall.Silent], unless a client has come in spite of them.
-	machines int
-	// since is when the roll call began to find that. here and elsewhere are the last request to this node, and to a neighbour.
-	since, here, elsewhere moment
+	// cut is how many machines are known to be cut off.
+	cut int
+	// since is when the roll call began to find some silent, and here is the last request to this node.
+	since, here moment
+	elsewhere   []hearsay // oldest first
+}
+
+// HeardElsewhere takes a neighbour's [Clients.Heard].
+func (j *Judge) HeardElsewhere(machines Machines) {
+	u := &j.visits.unheard
+	u.elsewhere = append(u.elsewhere, hearsay{machines, j.now})
 }
 
 func (u *unheard) observe(news Clients, now time.Duration) {
-	if news.Requested || news.Asked || news.Reached {
+	if news.Heard != (Machines{}) || news.Asked || news.Reached {
 		u.here.mark(now)
 	}
-	if u.machines = 0; u.since.lasts(news.Silent > 0, 0, now) && !u.here.after(u.since.at-justNow) {
-		u.machines = news.Silent
+	if !u.since.lasts(news.Silent > 0, 0, now) || u.here.after(u.since.at-glimpse) {
+		u.cut = 0
+	} else if u.cut > 0 || u.heardThroughout(news.Missed) {
+		u.cut = news.Silent
 	}
+	u.elsewhere = slices.DeleteFunc(u.elsewhere, func(h hearsay) bool { return now-h.at > glimpses*glimpse })
 }
 
-// several reports whether it is more than one machine's failure could explain.
-func (u *unheard) several() bool { return u.machines > 1 }
+func (u *unheard) heardThroughout(missed Machines) bool {
+	for i := range time.Duration(glimpses) {
+		from := u.since.at - i*glimpse
+		if !slices.ContainsFunc(u.elsewhere, func(h hearsay) bool { return from <= h.at && h.at < from+glimpse && h.overlaps(missed) }) {
+			return false
+		}
+	}
+	return true
+}
+
+// several reports whether more than one machine is cut off.
+func (u *unheard) several() bool { return u.cut > 1 }
 
 // showsCut holds once for each silence. A lone machine only hastens what its clients would bring about by staying away.
-func (u *unheard) showsCut(expected bool, leftAt, now time.Duration) bool {
-	return (u.several() || u.machines > 0 && expected) && u.since.after(max(leftAt, now-missedAfter)) && u.elsewhere.within(justNow, now)
-}
-
-// Pinged takes a neighbour's referrals, with its broker id and this node's. That it names itself sends no client here, even if the two share a bit.
-func (j *Judge) Pinged(r Referrals, from, to int32) {
-	if r != (Referrals{}) {
-		j.visits.unheard.elsewhere.mark(j.now)
-	}
-	r.Named = r.Named&^(1<<(from%64)) | r.Sent
-	j.Referred(r, to)
+func (u *unheard) showsCut(expected bool, leftAt time.Duration) bool {
+	return (u.several() || u.cut > 0 && expected) && u.since.after(leftAt)
 }

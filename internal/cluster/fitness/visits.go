@@ -48,8 +48,8 @@ type Clients struct {
 	// Served says that one has appended, read or kept its place in a group, or waits in a fetch.
 	// Asked says that one has asked where a topic or a group is. A health check does neither.
 	Served, Asked bool
-	// Requested is Served without the fetches that were waiting already.
-	Requested bool
+	// Heard are the machines of those that were served, but for the fetches that were waiting already.
+	Heard Machines
 	// Reached says that one has asked anything else of a partition, a group or a transaction. It shows that
 	// they can come, and is no reason to expect them again.
 	Reached bool
@@ -70,7 +70,6 @@ type Clients struct {
 // Referrals have a bit for each broker id, modulo 64, to which a node has told clients to go.
 type Referrals struct {
 	// Named were given as leaders. Sent were given to clients that have been served here, which a monitor has not. Sought were given as coordinators.
-	// A node that has had a request names itself too, so any bit at all shows that clients still reach the node which sent it.
 	Named, Sent, Sought uint64
 }
 
@@ -227,7 +226,7 @@ func (j *Judge) observeVisits() {
 		// A path that resets connections may let a request through now and then, and no answer.
 		news.Served, news.Reached, news.Asked, news.Appending = false, false, false, false
 	}
-	if v.unheard.observe(news, now); v.unheard.machines > 0 {
+	if v.unheard.observe(news, now); v.unheard.cut > 0 {
 		news.Served = false // the fetches that wait are of clients that are gone
 	}
 	if news.Served {
@@ -314,7 +313,7 @@ func (j *Judge) deserted() bool {
 	first, second := v.outdone.lasts(waiting && outdone, outdoneFor, j.now), v.outasked.lasts(waiting && outasked, outaskedFor, j.now)
 	// A neighbour's client may leave just then by chance, but those that were cut off go on asking, and not here, for longer than a new job does.
 	insisted := v.insisting.lasts(v.finished && !own.Asked && !j.work.Clients.Reached && (asked > 0 || v.insisting.happened), timing.MetadataGap, j.now)
-	return j.cutOff() && served+asked > 0 || v.unheard.showsCut(expected, v.leftAt, j.now) || (first || second) && (!v.finished || insisted && asked > 0 || v.shut())
+	return j.cutOff() && served+asked > 0 || v.unheard.showsCut(expected, v.leftAt) || (first || second) && (!v.finished || insisted && asked > 0 || v.shut())
 }
 
 func (j *Judge) clientsMayBeBack() bool {

@@ -18,6 +18,8 @@ type Message struct {
 	// Offer is for [chain.Follower.Offer], from Lane's owner to its standby. No Table sees it.
 	Lane  format.LaneID
 	Offer []byte
+	// Heard is the sender's [fitness.Clients.Heard], and comes alone. It travels as an offer for noLane, which commit 5b3c11be drops.
+	Heard fitness.Machines
 	// Release is for [roles.Ownerships.TakeRelease], and for no Table either.
 	Release []byte
 	// Errand is passed from link to link along Path, which begins with this link's receiver. Only the mesh sees these.
@@ -25,7 +27,9 @@ type Message struct {
 	Errand []byte
 }
 
-// IsPing is for a message that has neither an Offer nor a Release.
+const noLane = format.MaxLanes
+
+// IsPing is for a message that has no Offer, Heard or Release.
 func (m Message) IsPing() bool { return m.Echo == 0 && len(m.Statements) == 0 }
 
 // IsStale reports whether a connection is better made anew. Behind a long queue it would
@@ -43,6 +47,9 @@ type Envelope struct {
 
 // Encode writes the message for a peer that speaks a version. All that are served have the same bytes so far.
 func (m Message) Encode(e *format.Encoder, _ format.Version) {
+	if m.Heard != (fitness.Machines{}) {
+		m.Lane, m.Offer = noLane, m.Heard[:]
+	}
 	e.Uint(m.Digest)
 	m.Signs.Encode(e)
 	fitness.EncodeDuration(e, m.Probe)
@@ -61,6 +68,9 @@ func DecodeMessage(d *format.Decoder, _ format.Version) Message {
 	m.Signs, m.Probe, m.Echo = fitness.DecodeSigns(d), fitness.DecodeDuration(d), fitness.DecodeDuration(d)
 	m.Statements = format.DecodeList(d, (*format.Decoder).Statement)
 	m.Lane, m.Offer, m.Release = d.Lane(), d.Raw(d.Len()), d.Raw(d.Len())
+	if m.Lane == noLane && len(m.Offer) == len(m.Heard) {
+		m.Lane, m.Offer, m.Heard = 0, nil, fitness.Machines(m.Offer)
+	}
 	if m.Path = format.DecodeList(d, (*format.Decoder).Node); len(m.Path) > 0 {
 		m.Errand = d.Raw(d.Len())
 	}

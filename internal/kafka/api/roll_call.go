@@ -87,13 +87,16 @@ func (r *rollCall) look(served bool, now instant) (found fitness.RollCall) {
 		found.Answered = found.Answered || was && !w.unanswered()
 	}
 	if !found.Answered {
-		found.Silent = r.silentMachines()
+		for host := range r.silentMachines() {
+			found.Silent++
+			found.Missed.Add(fitness.MachineBit(host))
+		}
 	}
 	return found
 }
 
-// silentMachines is [fitness.RollCall.Silent].
-func (r *rollCall) silentMachines() int {
+// silentMachines are those of [fitness.RollCall.Missed].
+func (r *rollCall) silentMachines() map[string]bool {
 	owing, quiet := map[string]bool{}, transport.Endless
 	for _, w := range r.witnesses {
 		owing[w.line.Host()], quiet = owing[w.line.Host()] || w.unanswered(), min(quiet, w.Quiet)
@@ -101,7 +104,7 @@ func (r *rollCall) silentMachines() int {
 	machines, clients := map[string]bool{}, map[uint64]bool{}
 	for _, w := range r.witnesses {
 		if !owing[w.line.Host()] {
-			return 0
+			return nil
 		}
 		// One that already owed an answer when another connection was last heard has a fault of its own.
 		if w.unanswered() && w.Quiet <= quiet+together && w.waited <= quiet+w.RoundTrip+timing.Tick && quiet >= answerTime {
@@ -109,9 +112,9 @@ func (r *rollCall) silentMachines() int {
 		}
 	}
 	if len(clients) < 2 {
-		return 0
+		return nil
 	}
-	return len(machines)
+	return machines
 }
 
 // choose prefers those that were served last. No machine or client can crowd the others out by its many connections.

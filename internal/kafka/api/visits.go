@@ -25,8 +25,10 @@ type Visits struct {
 	known [rememberedClients]atomic.Uint64
 	// stirred is served, for the roll call, which finds silent and answered.
 	stirred  atomic.Bool
-	silent   atomic.Int64
+	silent   atomic.Pointer[fitness.RollCall]
 	answered atomic.Bool
+	// heard has a flag for each [fitness.MachineBit].
+	heard [1 << 8]atomic.Bool
 
 	// The first append after each Take is timed, while timeNext is set. timed counts those that are waiting.
 	timeNext    atomic.Bool
@@ -36,10 +38,20 @@ type Visits struct {
 // Take covers the time since it was last called.
 func (v *Visits) Take() fitness.Clients {
 	raise(&v.timeNext)
-	requested := v.served.Swap(false)
+	var heard fitness.Machines
+	for bit := range v.heard {
+		if v.heard[bit].Load() && v.heard[bit].Swap(false) {
+			heard.Add(uint8(bit))
+		}
+	}
+	var roll fitness.RollCall
+	if silent := v.silent.Load(); silent != nil {
+		roll = *silent
+	}
+	roll.Answered = v.answered.Swap(false)
 	return fitness.Clients{
-		Requested: requested, RollCall: fitness.RollCall{Silent: int(v.silent.Load()), Answered: v.answered.Swap(false)},
-		Served: requested || v.polls.Load() > 0, Asked: v.asked.Swap(false), Reached: v.reached.Swap(false),
+		Heard: heard, RollCall: roll,
+		Served: v.served.Swap(false) || v.polls.Load() > 0, Asked: v.asked.Swap(false), Reached: v.reached.Swap(false),
 		Left: v.left.Swap(false), Connected: v.visitors.Load() > 0, Dismissed: v.dismissed.Swap(false),
 		Grouped: v.grouped.Swap(false), Quit: v.quit.Swap(false),
 		Referrals: fitness.Referrals{Named: v.named.Swap(0), Sent: v.sent.Swap(0), Sought: v.sought.Swap(0)},
@@ -49,7 +61,7 @@ func (v *Visits) Take() fitness.Clients {
 
 func (v *Visits) callRoll(roll *rollCall, now instant) {
 	found := roll.look(v.stirred.Swap(false), now)
-	if v.silent.Store(int64(found.Silent)); found.Answered {
+	if v.silent.Store(&found); found.Answered {
 		raise(&v.answered)
 	}
 }
@@ -92,6 +104,7 @@ func (c *call) noteMember() {
 func (c *call) noteServed() {
 	v := c.conn.server.config.Visits
 	raise(&v.stirred)
+	raise(&v.heard[c.conn.machine])
 	if c.conn.servedAt.Store(int64(c.Arrived())); c.conn.visit.Load() == notServed && c.conn.visit.CompareAndSwap(notServed, visiting) {
 		v.visitors.Add(1)
 		key := c.request().Client().Key

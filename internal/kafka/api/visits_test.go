@@ -27,7 +27,9 @@ func TestOnlyAConnectionThatWasServedIsMissed(t *testing.T) {
 		for _, member := range []*rawClient{first, first, second} {
 			ask[*kmsg.HeartbeatResponse](member, &kmsg.HeartbeatRequest{Group: ledger})
 		}
-		expect("heartbeats", fitness.Clients{Served: true, Requested: true, Grouped: true, Connected: true})
+		var heard fitness.Machines
+		heard.Add(fitness.MachineBit(s.visitors()[0].line.Host()))
+		expect("heartbeats", fitness.Clients{Served: true, Heard: heard, Grouped: true, Connected: true})
 		ask[*kmsg.LeaveGroupResponse](first, &kmsg.LeaveGroupRequest{Group: ledger})
 		expect("a farewell", fitness.Clients{Reached: true, Quit: true, Connected: true})
 		ask[*kmsg.FindCoordinatorResponse](first, &kmsg.FindCoordinatorRequest{CoordinatorKey: ledger})
