@@ -275,3 +275,4 @@ T transactions, H a hang, S security, M memory, P a promise of time, and C a tes
 | [taken-while-subscribing](taken-while-subscribing.md) | Two members hold a partition after one has changed its subscription (open) |
 | [librdkafka-lost-sessions](librdkafka-lost-sessions.md) | librdkafka loses its session at a frozen coordinator (open) |
 | [rolling-restart-librdkafka](rolling-restart-librdkafka.md) | A slow hand-over ends a connection with requests in flight (open) |
+| [late-reads-on-idle-cores](late-reads-on-idle-cores.md) | An event was late when two owners froze in turn (open) |
