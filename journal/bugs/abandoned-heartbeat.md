@@ -16,6 +16,8 @@ The coordinator let a member lag by only one epoch, and only if it said what it 
 A member that was given a topic's partition just before its deletion never acknowledged the revocation, and held its group up for 15 s. It is now asked after 2 s.
 And a member that had missed an answer was fenced for owning a partition of a deleted topic, which can be nobody else's.
 
+**A wrong step.** The first rule also refused a join that merely repeated another, which failed `TestMemoryHoldsWhenCrowdsAskAboutLargeGroups`. It now begins with the first heartbeat after a join.
+
 **The cost.** That one repeat. None of this is stored, so a new coordinator cannot tell that the first heartbeat which it hears was abandoned.
 
 **The tests.** `TestAMemberIsNotFencedForAnEpochThatOnlyAnAbandonedHeartbeatWasTold`, `TestAMemberThatGoesBackToAnOlderConnectionIsRefusedOnce` and `TestAGroupSettlesWithNoTimeoutWhateverTheOrderOfJoinsLeavesAndAcknowledgements` failed before.

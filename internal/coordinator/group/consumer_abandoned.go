@@ -11,7 +11,7 @@ import (
 // A client that gives up on a heartbeat drops its connection, and goes on with another. That heartbeat may still arrive.
 // What it says is then out of date, and nobody hears its answer. See journal/bugs/abandoned-heartbeat.md.
 
-// heardOn is where a member's heartbeats have come from. It is not stored.
+// heardOn is where a member's heartbeats have come from since it joined. It is not stored.
 type heardOn struct {
 	last part.Connection
 	// refusedID is that of an older connection, whose next heartbeat shows that the client has gone back to it.

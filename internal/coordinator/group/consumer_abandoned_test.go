@@ -55,7 +55,9 @@ func TestAMemberThatGoesBackToAnOlderConnectionIsRefusedOnce(t *testing.T) {
 	r := newRig(t)
 	a := r.newReader("a")
 	older, newer := r.over(nthConnection(1)), r.over(nthConnection(2))
-	a.accept(answer(r, newer.ConsumerHeartbeat(a.request())))
+	answer(r, newer.ConsumerHeartbeat(a.request()))
+	a.accept(answer(r, older.ConsumerHeartbeat(a.request()))) // a join that follows only joins undoes nothing
+	answer(r, newer.ConsumerHeartbeat(a.request()))
 	for range 2 {
 		wantRefusal(r, older.ConsumerHeartbeat(a.request()), kerr.CoordinatorLoadInProgress)
 		answer(r, older.ConsumerHeartbeat(a.request()))

@@ -111,7 +111,7 @@ func (c *consumer) join(r ConsumerHeartbeatRequest, ticket shard.Ticket) error {
 	if err != nil {
 		return err
 	}
-	member := &consumerMember{id: r.From.Member, instance: r.From.Instance, heardOn: heardOn{last: r.connection}}
+	member := &consumerMember{id: r.From.Member, instance: r.From.Instance}
 	if member.id == "" { // version 0 leaves it to the coordinator
 		member.id = c.machine.newMemberID(r.Client.ID)
 	}
