@@ -74,9 +74,9 @@ func TestEveryRequestAndAnswerIsTheSameAfterTheHop(t *testing.T) {
 	}
 	// Nodes of two builds go by these. Add to them, and change none.
 	maps.DeleteFunc(names, func(_ string, sent bool) bool { return !sent })
-	const known = `All Askers Assigned Assignment Assignments Assignor AwaitsCommits ByName CanSkipAssignment Client Commits Epoch From Generation Group Host ID Index Instance Leader LeaderEpoch
+	const known = `All Askers AsksIfOutdated Assigned Assignment Assignments Assignor AwaitsCommits ByName CanSkipAssignment Client Commits Epoch From Generation Group Host ID Index Instance Leader LeaderEpoch
 		Marks Member Members Metadata Name Offer Offset Owned Partition Partitions Pattern Producer Progress Protocol ProtocolType Protocols Rack Reader RebalanceTimeout SessionTimeout Shard
-		SkipAssignment SlowToSettle Stable State TakesOffer Target Topic Topics TransactionalID Type Unstable`
+		SkipAssignment SlowToSettle Stable State TakesOffer Target Topic Topics TransactionalID Type Unawaited Unstable`
 	if got := slices.Sorted(maps.Keys(names)); !slices.Equal(got, strings.Fields(known)) {
 		t.Errorf("the fields are %s", strings.Join(got, " "))
 	}
