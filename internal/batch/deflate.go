@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"io"
+	"math/bits"
 	"sync"
 
 	"github.com/klauspost/compress/gzip"
@@ -91,8 +92,7 @@ func (d *deflater) open(codec Codec) io.WriteCloser {
 		return d.lz4
 	case Zstd:
 		if d.zstd == nil {
-			d.zstd, _ = zstd.NewWriter(nil, zstd.WithEncoderConcurrency(1), zstd.WithLowerEncoderMem(true),
-				zstd.WithWindowSize(zstdWindowBytes), zstd.WithEncoderCRC(false))
+			d.zstd = newZstdWriter(zstdWindowBytes, zstd.SpeedDefault)
 		}
 		d.zstd.Reset(&d.output)
 		return d.zstd
@@ -102,7 +102,12 @@ func (d *deflater) open(codec Codec) io.WriteCloser {
 
 // openFor is openAt for a known number of bytes. kafka-python inflates only 1 MiB of a zstd frame that does not state its size.
 func (d *deflater) openFor(size int, codec Codec, level int32) io.WriteCloser {
-	sink := d.openAt(codec, level)
+	var sink io.WriteCloser
+	if codec == Zstd && level == widestZstdLevel && size > usualInflatedBytes { // which is too large to keep
+		sink = newZstdWriter(min(1<<bits.Len(uint(size)), widestZstdWindow()), zstd.SpeedBetterCompression)
+	} else {
+		sink = d.openAt(codec, level)
+	}
 	if encoder, is := sink.(*zstd.Encoder); is {
 		encoder.ResetContentSize(&d.output, int64(size))
 	}

@@ -2,6 +2,7 @@ package batch_test
 
 import (
 	"bytes"
+	"fmt"
 	"math/rand/v2"
 	"runtime"
 	"slices"
@@ -56,25 +57,40 @@ func TestLargeEventsReadAsTheyDid(t *testing.T) {
 	}
 }
 
-// outgrowth is how much larger than its batch a survivor gets, whose producer has found a match so far back.
-func outgrowth(t *testing.T, distance int) int {
+// repeatedAt is a value whose end has a match so far back.
+func repeatedAt(distance int) []byte {
 	value := make([]byte, distance)
 	rand.NewChaCha8([32]byte{}).Read(value[:100_000])
-	draft := batchtest.Draft(batchtest.Events(slices.Concat(value, value[:100_000]), nil)...)
-	encoder, _ := zstd.NewWriter(nil, zstd.WithWindowSize(2*distance), zstd.WithEncoderLevel(zstd.SpeedBetterCompression), zstd.WithEncoderConcurrency(1))
+	return append(value, value[:100_000]...)
+}
+
+// outgrowth is how much larger than its batch a survivor gets.
+func outgrowth(t *testing.T, value []byte, level zstd.EncoderLevel) int {
+	draft := batchtest.Draft(batchtest.Events(value, nil)...)
+	encoder, _ := zstd.NewWriter(nil, zstd.WithWindowSize(32<<20), zstd.WithEncoderLevel(level), zstd.WithEncoderConcurrency(1))
 	draft.Attributes, draft.Records = int16(batch.Zstd), encoder.EncodeAll(draft.Records, nil)
 	b := batchtest.Seal(draft)
 	return len(gatherBut(t, batch.Gatherer{MaxBytes: len(b)}, b, 1)[0]) - len(b)
 }
 
 func TestASurvivorIsCompressedWithAsWideAWindowAsStockClientsHave(t *testing.T) {
-	if grown := outgrowth(t, 4<<20); grown > 100 {
+	if grown := outgrowth(t, repeatedAt(4<<20), zstd.SpeedBetterCompression); grown > 100 {
+		t.Errorf("it has grown by %d bytes", grown)
+	}
+}
+
+func TestASurvivorIsCompressedWithAWindowAsWideAsItself(t *testing.T) {
+	if grown := outgrowth(t, repeatedAt(16<<20), zstd.SpeedBetterCompression); grown > 100 {
 		t.Errorf("it has grown by %d bytes", grown)
 	}
 }
 
 func TestNoSurvivorOutgrowsItsBatch(t *testing.T) {
-	if grown := outgrowth(t, 16<<20); grown > 0 {
+	var text []byte
+	for draw := rand.New(rand.NewPCG(0, 0)); len(text) < 500_000; {
+		text = fmt.Appendf(text, `{"account":%d,"amount":%d,"state":"%c"}`, draw.IntN(3000), draw.IntN(500), 'a'+draw.IntN(4))
+	}
+	if grown := outgrowth(t, text, zstd.SpeedBestCompression); grown > 100 {
 		known.Shows(t, "survivor-outgrows", "it has grown by %d bytes", grown)
 	}
 }

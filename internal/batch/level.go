@@ -2,6 +2,7 @@ package batch
 
 import (
 	"io"
+	"math/bits"
 
 	"github.com/klauspost/compress/gzip"
 	"github.com/klauspost/compress/zstd"
@@ -14,8 +15,18 @@ type Levels [Zstd + 1]int32
 // DefaultLevels are Kafka's.
 var DefaultLevels = Levels{Gzip: -1, LZ4: 9, Zstd: 3}
 
-// widestZstdLevel is past Kafka's range. It has the window that its clients have at level 19.
+// widestZstdLevel is past Kafka's range. It has the window that its clients have at level 19, or a wider one for a larger event.
 const widestZstdLevel = 23
+
+// widestZstdWindow is at most half of the large tier's memory. Only its events need so much, so one encoder has it at a time.
+func widestZstdWindow() int { return max(usualInflatedBytes, 1<<bits.Len(uint(largeTier.maxBytes))/4) }
+
+// newZstdWriter takes a power of two, with which no option fails.
+func newZstdWriter(windowBytes int, level zstd.EncoderLevel) *zstd.Encoder {
+	encoder, _ := zstd.NewWriter(nil, zstd.WithEncoderConcurrency(1), zstd.WithLowerEncoderMem(true),
+		zstd.WithWindowSize(windowBytes), zstd.WithEncoderCRC(false), zstd.WithEncoderLevel(level))
+	return encoder
+}
 
 // A leveledWriter is the last compressor that a deflater made for a level other than the default.
 type leveledWriter struct {
@@ -49,8 +60,7 @@ func (d *deflater) openAt(codec Codec, level int32) io.WriteCloser {
 			if level == widestZstdLevel {
 				window = usualInflatedBytes
 			}
-			l.writer, _ = zstd.NewWriter(nil, zstd.WithEncoderConcurrency(1), zstd.WithLowerEncoderMem(true),
-				zstd.WithWindowSize(window), zstd.WithEncoderCRC(false), zstd.WithEncoderLevel(nearest))
+			l.writer = newZstdWriter(window, nearest)
 		}
 	}
 	l.writer.Reset(&d.output)
