@@ -142,10 +142,11 @@ func (c *Catalog) claimSlot(ctx context.Context, plans []Plan) []error {
 
 // won folds a slot of this node's own. Each slot has one winner, so one node writes each checkpoint.
 func (c *Catalog) won(base *Snapshot, slot *format.CatalogSlot) {
-	if _, err := c.advance(base, slot); err != nil {
+	next, err := c.advance(base, slot)
+	if err != nil {
 		panic("catalog: own slot does not fold: " + err.Error())
 	}
-	if (slot.Slot+1)%slotsPerCheckpoint == 0 {
+	if (slot.Slot+1)%slotsPerCheckpoint == 0 || shrankMuch(base.Bytes(), next.Bytes()) {
 		c.checkpointSoon()
 	}
 }
@@ -163,8 +164,10 @@ func (c *Catalog) readForward(ctx context.Context, width int) error {
 	for ; ; width = min(2*width, maxReadAhead) {
 		base, expected := c.Snapshot(), c.expected.Load()
 		read, err := c.readSlots(ctx, store.Flush, base.Slots(), width, func(slots []*format.CatalogSlot) (err error) {
-			base, err = c.advance(base, slots...)
-			return err
+			if base, err = c.advance(base, slots...); err != nil {
+				return err
+			}
+			return c.fitsIn(readShares, base.Bytes())
 		})
 		if err != nil {
 			return err

@@ -19,7 +19,10 @@ const (
 
 // readAfresh takes three trips to the store however long the chain is, if it has a recent checkpoint.
 func (c *Catalog) readAfresh(ctx context.Context) error {
-	newest := readCheckpoint(ctx, store.Impatient(c.client))
+	newest, err := c.readCheckpoint(ctx, store.Impatient(c.client))
+	if err != nil {
+		return err
+	}
 	c.leap(newest)
 	if err := c.readAndList(ctx, min(int(newest.Slots())+1, slotsPerCheckpoint)); err != nil {
 		return err
@@ -37,16 +40,30 @@ func listCheckpoints(ctx context.Context, client store.Client, class store.Class
 }
 
 // readCheckpoint returns the newest that the store serves and that is sound, or else the empty catalog.
-// Its failures only cost time, since the slots have all that a checkpoint has.
-func readCheckpoint(ctx context.Context, client store.Client) *Snapshot {
+// Its failures only cost time, since the slots have all that a checkpoint has. The one error is an ErrTooLittleMemory.
+func (c *Catalog) readCheckpoint(ctx context.Context, client store.Client) (*Snapshot, error) {
 	listing, _ := listCheckpoints(ctx, client, store.Flush, keptCheckpoints)
 	for _, object := range listing {
+		if err := c.fitsIn(readShares, int(object.Size)*(textCopies-1)); err != nil { // it has more than text
+			return nil, err
+		}
 		got := store.Do(ctx, client, store.Request{Op: store.Get, Class: store.Flush, Key: object.Key})
-		if s, err := store.Decode(got, restore); err == nil && object.Key == format.CatalogCheckpointKey(s.Slots()) {
-			return s
+		stored, err := store.Decode(got, format.DecodeCatalogCheckpoint)
+		if err != nil || object.Key != format.CatalogCheckpointKey(stored.Slots) {
+			continue
+		}
+		var topicsBytes int
+		for _, t := range stored.Topics {
+			topicsBytes += weigh(t.Name, len(t.Lanes), t.Overrides)
+		}
+		if err := c.fitsIn(readShares, topicsBytes); err != nil {
+			return nil, err
+		}
+		if s, err := foldCheckpoint(stored); err == nil {
+			return s, nil
 		}
 	}
-	return &Snapshot{}
+	return &Snapshot{}, nil
 }
 
 // Take catches up from a peer's checkpoint. That is the fold of slots that are in the store, and
@@ -118,13 +135,17 @@ func (s *Snapshot) Checkpoint() *format.CatalogCheckpoint {
 	return c
 }
 
-// restore folds a checkpoint as one slot that makes all that exists, so that it meets the same
-// checks as the chain, and then puts back what only history tells.
 func restore(object []byte) (*Snapshot, error) {
 	c, err := format.DecodeCatalogCheckpoint(object)
 	if err != nil {
 		return nil, err
 	}
+	return foldCheckpoint(c)
+}
+
+// foldCheckpoint takes it as one slot that makes all that exists, so that it meets the same
+// checks as the chain, and then puts back what only history tells.
+func foldCheckpoint(c *format.CatalogCheckpoint) (*Snapshot, error) {
 	all := &format.CatalogSlot{Lanes: c.Lanes, Shards: c.Shards, Changes: []format.CatalogChange{
 		{Action: format.ChangeAccess, Access: c.Access}, {Action: format.ConfigureCluster, Overrides: c.Overrides},
 	}}

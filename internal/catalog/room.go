@@ -1,7 +1,9 @@
 package catalog
 
 import (
+	"errors"
 	"fmt"
+	"math/bits"
 
 	"github.com/twmb/franz-go/pkg/kerr"
 
@@ -20,6 +22,31 @@ const textCopies = 4
 
 // ErrFull refuses a change for which a node has no room.
 var ErrFull error = auth.Refusal{Code: kerr.PolicyViolation, Reason: "the topics, users and ACLs fill their share of a node's memory: delete some, or raise --memory on every node"}
+
+// A node can serve with a catalog of up to servedShares times its share, by what its tail gives up. One that serves nothing yet
+// can read through readShares, on its way to a catalog that has shrunk since. See [shrankMuch].
+const servedShares, readShares = 2, 2 * servedShares
+
+// ErrTooLittleMemory stops a node that cannot hold what larger ones have admitted.
+var ErrTooLittleMemory = errors.New("this node's --memory is too small for its cluster")
+
+// Fits returns an ErrTooLittleMemory if the node cannot serve with the catalog as it is.
+func (c *Catalog) Fits() error { return c.fitsIn(servedShares, c.Snapshot().Bytes()) }
+
+func (c *Catalog) fitsIn(shares, bytes int) error {
+	if c.MemoryBytes == 0 || bytes <= shares*c.MemoryBytes {
+		return nil
+	}
+	return fmt.Errorf("%w: the topics, users and ACLs take at least %.1f times their share of it; start the node with more, and delete some before you lower it again",
+		ErrTooLittleMemory, float64(bytes)/float64(c.MemoryBytes))
+}
+
+// shrankMuch calls for a checkpoint whenever a large catalog falls below a power of two. So a new node
+// never reads through one that was twice as large as the newest.
+func shrankMuch(before, after int) bool {
+	const smallBytes = 16 << 20 // within the share of any node
+	return before > smallBytes && bits.Len(uint(after)) < bits.Len(uint(before))
+}
 
 // Bytes is about what the snapshot costs a node.
 func (s *Snapshot) Bytes() int { return s.topicsBytes + textCopies*s.Policy().Bytes() }

@@ -1,12 +1,13 @@
 package catalog
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"testing"
 
 	"driftlog/internal/auth"
-	"driftlog/test/known"
+	"driftlog/internal/format"
 )
 
 func TestACatalogThatFillsItsMemoryTakesOnlyChangesThatNeedNoMore(t *testing.T) {
@@ -50,20 +51,55 @@ func TestFirstUseLeavesMemoryToAdministrators(t *testing.T) {
 	mustChange(t, c, create("payments", 1, 0))
 }
 
-func TestANodeHoldsNoMoreOfTheCatalogThanItsShare(t *testing.T) {
-	client := newClient()
-	large, small := open(client, 1), open(client, 1)
-	large.MemoryBytes, small.MemoryBytes = 100_000, 10_000
-	for i := range 20 {
-		mustChange(t, large, create(fmt.Sprint("payments-", i), 1, 0))
+func withTopics(t *testing.T, c *Catalog, topics int, partitions int32) *Catalog {
+	for i := range topics {
+		mustChange(t, c, create(fmt.Sprint("payments-", i), partitions, 0))
 	}
-	if err := small.Refresh(t.Context()); err != nil {
+	return c
+}
+
+func TestANodeDoesNotServeWithACatalogOfOverTwiceItsShare(t *testing.T) {
+	client := newClient()
+	bytes := withTopics(t, open(client, 1), 20, 1).Snapshot().Bytes()
+	for share, want := range map[int]error{bytes / 2: nil, bytes/2 - 1: ErrTooLittleMemory} {
+		small := open(client, 1)
+		small.MemoryBytes = share
+		if err := cmp.Or(small.Refresh(t.Context()), small.Fits()); !errors.Is(err, want) {
+			t.Errorf("a share of %d bytes for %d gives %v", share, bytes, err)
+		}
+	}
+}
+
+func TestANodeDoesNotLoadACatalogThatIsFarTooLarge(t *testing.T) {
+	for _, checkpoint := range []bool{false, true} {
+		client := newClient()
+		large, small := withTopics(t, open(client, 1), 30, 1), open(client, 1)
+		if checkpoint && large.WriteCheckpoint(t.Context()) != nil {
+			t.Fatal("no checkpoint")
+		}
+		small.MemoryBytes = large.Snapshot().Bytes() / 20
+		if err, held := small.Refresh(t.Context()), small.Snapshot().Bytes(); !errors.Is(err, ErrTooLittleMemory) || held > 2*readShares*small.MemoryBytes {
+			t.Errorf("it holds %d bytes, with a share of %d: %v", held, small.MemoryBytes, err)
+		}
+	}
+}
+
+func TestASmallNodeStartsOnceALargeOneHasDeletedEnough(t *testing.T) {
+	client := newClient()
+	large, small := withTopics(t, open(client, 1), 9, 10_000), open(client, 1)
+	if err := large.WriteCheckpoint(t.Context()); err != nil {
 		t.Fatal(err)
 	}
-	switch held := small.Snapshot().Bytes(); {
-	case held > large.MemoryBytes:
-		t.Errorf("it holds %d bytes, which no node had room for", held)
-	case held > small.MemoryBytes:
-		known.Shows(t, "inherited-catalog", "it holds %d bytes, with a share of %d", held, small.MemoryBytes)
+	for topic := range format.TopicID(7) {
+		if mustChange(t, large, Delete(topic+1)); len(large.checkpointDue) > 0 {
+			<-large.checkpointDue
+			if err := large.WriteCheckpoint(t.Context()); err != nil {
+				t.Fatal(err)
+			}
+		}
+	}
+	small.MemoryBytes = large.Snapshot().Bytes()
+	if err := cmp.Or(small.Refresh(t.Context()), small.Fits()); err != nil {
+		t.Error(err)
 	}
 }

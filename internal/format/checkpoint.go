@@ -189,13 +189,20 @@ func (d *Decoder) checkpointParts() CheckpointParts {
 }
 
 func DecodeCheckpoint(object []byte) (*Checkpoint, error) {
-	return decodeCheckpoint(object, func(d *Decoder) *PartitionState { return new(d.partitionState()) }, (*Decoder).History)
+	return CheckpointDecoder(func(*ShardState) error { return nil })(object)
 }
 
-// DecodeCheckpointOutline checks all that DecodeCheckpoint does, but leaves out the partitions and the history, which are most of a wide lane's.
+// CheckpointDecoder shows each shard to a function before it decodes the next. That may change it, or refuse the rest.
+func CheckpointDecoder(each func(*ShardState) error) func([]byte) (*Checkpoint, error) {
+	return func(object []byte) (*Checkpoint, error) {
+		return decodeCheckpoint(object, func(d *Decoder) *PartitionState { return new(d.partitionState()) }, each, (*Decoder).History)
+	}
+}
+
+// DecodeCheckpointOutline checks all that DecodeCheckpoint does, but leaves out the partitions, the records and the history, which are most of a large one.
 func DecodeCheckpointOutline(object []byte) (*Checkpoint, error) {
 	partition, root := new(PartitionState), new(Root).Keep(1)
-	c, err := decodeCheckpoint(object, func(d *Decoder) *PartitionState { d.partitionState(); return partition }, func(d *Decoder) History {
+	c, err := decodeCheckpoint(object, func(d *Decoder) *PartitionState { d.partitionState(); return partition }, DropRecords, func(d *Decoder) History {
 		return History{DecodeList(d, func(d *Decoder) *KeptRoot { d.Root(); return root }), d.PackID()}
 	})
 	if err == nil {
@@ -204,10 +211,18 @@ func DecodeCheckpointOutline(object []byte) (*Checkpoint, error) {
 	return c, err
 }
 
-func decodeCheckpoint(object []byte, partition func(*Decoder) *PartitionState, history func(*Decoder) History) (*Checkpoint, error) {
+func decodeCheckpoint(object []byte, partition func(*Decoder) *PartitionState, each func(*ShardState) error, history func(*Decoder) History) (*Checkpoint, error) {
 	d, err := Unwrap(object, KindCheckpoint)
 	if err != nil {
 		return nil, err
+	}
+	var refusal error
+	shard := func(d *Decoder) ShardState {
+		s := d.shardState()
+		if refusal = cmp.Or(refusal, each(&s)); refusal != nil {
+			d.Fail("is refused")
+		}
+		return s
 	}
 	c := &Checkpoint{
 		Lane:         d.Lane(),
@@ -217,7 +232,7 @@ func decodeCheckpoint(object []byte, partition func(*Decoder) *PartitionState, h
 		ClockMillis:  d.Uint62(),
 		CatalogSlots: d.Uint62(),
 		Partitions:   DecodeList(d, partition),
-		Shards:       DecodeList(d, (*Decoder).shardState),
+		Shards:       DecodeList(d, shard),
 		History:      history(d),
 		SetAside:     DecodeList(d, (*Decoder).Position),
 		SweptTo:      d.Text(),
@@ -227,7 +242,7 @@ func decodeCheckpoint(object []byte, partition func(*Decoder) *PartitionState, h
 		Producers:    DecodeList(d, (*Decoder).producerTable),
 	}
 	d.tagged(c.tagged())
-	return c, d.Finish()
+	return c, cmp.Or(refusal, d.Finish())
 }
 
 // A CheckpointPart is some of a checkpoint's producer tables.

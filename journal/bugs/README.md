@@ -227,7 +227,8 @@ T transactions, H a hang, S security, M memory, P a promise of time, and C a tes
 | [restored-ids](restored-ids.md) | A restored cluster gave out producer ids and epochs again |
 | [lane-lost-for-good](lane-lost-for-good.md) | One damaged object leaves a lane unavailable (open) |
 | [full-judged-slow](full-judged-slow.md) | A full node in a container was judged slow |
-| [wide-cold-start](wide-cold-start.md) | Small nodes with 99,000 partitions pass `--memory` after a cold start (open) |
+| [wide-cold-start](wide-cold-start.md) | Small nodes with 99,000 partitions passed `--memory` after a cold start |
+| [overload](overload.md) | An overloaded cluster that does not recover, or passes its memory (open) |
 | [sudo-folder](sudo-folder.md) | After root had run a command on a restored folder, its nodes never started |
 | [cut-never-grows](cut-never-grows.md) | A simulated lane stayed at one batch a segment after an outage |
 | [sealed-loss](sealed-loss.md) | A seal was written under the key of a lost segment |

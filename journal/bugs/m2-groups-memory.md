@@ -59,9 +59,37 @@ An independent review found that two small nodes then stayed out for good if the
 A node that commits nothing now states no room while smaller ones yield beyond its reach, and those come back (`TestSmallNodesComeBackWhenThoseBeyondTheirReachCommitNothing`). They also do if the fault is the store's, and may then load lanes until the cut ends.
 A second review found that one larger node with no lane still kept them out, since it puts nothing and so is never stuck. It no longer counts beside such an owner (`TestSmallNodesDoNotStayOutForOneThatOwnsNoLaneWhileTheOwnersCommitNothing`).
 
-**What is left.** A larger node that is cut off alone does not count, so a small one loads lanes for as long as that lasts (`small-and-cut-off`). That node has no witness if it cannot work, and may be the one that clients have lost:
-if the small one stayed out, nobody might serve. It also comes back if heartbeats come too late.
+A larger node that is cut off alone does not count. It has no witness if it cannot work, and may be the one that clients have lost. So a small node then comes back, as it does if heartbeats come too late, or if fewer than half of the nodes can hold the groups.
 
-A node still loads all groups if fewer than half of the nodes at work can hold them: that one reached 307 MiB once both others were dead. The alternative is that nobody serves the lane, or can delete its groups.
-Only keeping groups' records in the store, instead of in the lane's state, would avoid both. That changes the checkpoint's format and every tenant's reads, and has not been tried.
-`TestASuccessorLoadsNoMoreGroupsThanItHasRoomFor` is the expected failure, `inherited-groups`.
+## A refusal
+
+Such a node loaded all groups, whatever that took (`inherited-groups`, `small-and-cut-off`). We had held that better than a lane which nobody serves. But under a container's limit nobody serves it either, and no message says why.
+
+**Fix** (`internal/serve/lanes/group_memory.go`). A node counts its open shards, and the records of the lanes that it follows, shard by shard as it decodes them. Past two and a half times its room it is shut out, as for weak security flags.
+The way out is to start it with more `--memory`, and to delete groups there.
+
+Our first limit was four times the room, from the figures above. One run each of a single node, with groups of 512 commits, showed that wrong:
+
+| `--memory` | groups | about so many rooms | peak, MiB |
+|---|--:|--:|--:|
+| 128 MiB | 380, 430, 500 | 2.5, 2.9, 3.3 | 113, 126, **144** |
+| 256 MiB | 900, 1,050 | 2.4, 2.8 | 230, **268** |
+| 128 MiB | 1,600 | 11 | **360** before, and 81 with a refusal at four |
+
+So a small commit takes about four times what it is charged: the lane, the shard and the group each have a map of them.
+
+Each opening of a shard gave members another eighth of the room, without end. A client could so have had equal nodes shut out, and that now ends at two and a quarter.
+
+| option that lost | |
+|---|---|
+| Stay out by the sizes that nodes state. | After a cold start nobody states any. They also include what requests only want, so a client might stop all nodes. |
+| Refuse only the lane that does not fit. | Lanes merge, and a standby's lane grows under it. Each would need a refusal of its own. |
+| Keep groups' records in the store. | That is a new format. Not tried. |
+
+**Tests.** `test/virtual/small_node_test.go`, `TestAFollowerDecodesNoShardPastTheOneThatIsRefused`, `TestASuccessorClosesAShardWhoseAssignmentsItCannotHold`, `TestNoNumberOfTakeoversLetsMembersFillMoreThanANodeCanHold`.
+
+**Cost.** A cluster whose nodes are all that small serves nothing until one has more memory. A small node that was only cut off needs a restart too.
+So can equal nodes, if three or more filled their rooms while cut off from each other and their lanes then merge.
+
+**What is left.** A checkpoint is downloaded whole before it is judged, by a successor and by a replica. Its size in the listing could refuse it sooner, which was not tried.
+`TestAFollowerDownloadsNoCheckpointThatItCannotHold` is the expected failure, `inherited-groups`.

@@ -28,7 +28,7 @@ Choosing the packs no longer copies every ref of every root, either. Two minutes
 
 **Cost.** A small node leaves more small packs: with 128 MiB it merges up to 11 MB. With 2 GiB and one lane, only merges of tens of thousands of partitions can be left out.
 
-## What is left
+## What that left
 
 No one thing. At that load's peaks, roots take up to 20 MB, partitions' state and cursors 10 to 16, the tail 5 to 9, and a checkpoint about 20 while it is encoded and decoded again for its check. Each chore's snapshot takes 4 more.
 
@@ -36,6 +36,15 @@ No one thing. At that load's peaks, roots take up to 20 MB, partitions' state an
 |---|---|
 | Fewer than 8 refs in the least root, which is 704 bytes. | They would exhaust the format's 14 levels within days, and roots are only a fifth of it. |
 | Charge the catalog for a busy partition, 4 KB in place of 400 bytes. | It would refuse for good the 100,000 idle partitions that 256 MiB holds today. |
-| Keep roots encoded, and have checkpoints and chores go through the partitions a few thousand at a time. | Not tried. |
 
-`TestTheShortestRootsOfAFullCatalogFitASmallNode` is expected to fail, as `index-roots`.
+## Encoded roots
+
+We then took from [the work that was set aside](../set-aside/wide-lanes.md) what needs no ledger of memory. A lane with over 1,024 roots keeps the short ones as a checkpoint encodes them (`format.KeptRoot`), in a third of the memory.
+That work left compacted and moved partitions' roots decoded, and we do not. Chores [share the partitions' states](wide-cold-start.md), a checkpoint's check keeps nothing of what it decodes, and a sweep reads 2 MiB of packs' heads at a time.
+
+A root is now decoded anew for each reader, so two places that compared pointers compare contents. One was added after that work, and would have kept a reader of a damaged pack waiting for ever.
+
+**Tests.** `TestTheShortestRootsOfAFullCatalogFitASmallNode`, `TestARootIsTheSameHoweverItIsKept`. **Cost.** In such a lane, each use of a root decodes it. The format is the same.
+
+**Still open,** as `index-roots`. 10,000 events/s into 20,000 partitions took a node of 128 MiB to 136 MiB in 140 s, in one run. Of 65 MB that were live at the end, roots had 11, partitions' states 10, segments 8, and the heads of packs 7.
+The catalog still charges a busy partition as an idle one: `TestABusyPartitionFitsWhatTheCatalogChargesForIt` is expected to fail.

@@ -19,3 +19,5 @@ A reverse proxy before an open console on loopback must send `Host: localhost`. 
 
 **No server can both limit guesses and always admit that user.** Until its password has been checked, the user's login is the same as a guess: the same name from the same address, and SASL carries nothing else.
 A node that checks only so many a second, and is sent more, must leave some unchecked, and cannot know that the user's is not among them. If it checks all, there is no brake. A client certificate is not braked.
+
+A crowd with one old password could be spared, by not counting a wrong password that was just tried. We did not build that: it works only for PLAIN and HTTP, since no two SCRAM proofs are alike.

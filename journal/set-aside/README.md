@@ -38,6 +38,7 @@ Each one's test failed on 5b3c11be's code before the fix was ported. [The list o
 | [many-cold-readers](../bugs/many-cold-readers.md), [slow-to-leave-the-maps](../bugs/slow-to-leave-the-maps.md), [storeless-alias](../bugs/storeless-alias.md), [lane-for-a-slow-newcomer](../bugs/lane-for-a-slow-newcomer.md), [stopped-while-taking](../bugs/stopped-while-taking.md) | stalls, most of which had failed a fault run or a seed |
 | [behind-a-heartbeat](../bugs/behind-a-heartbeat.md), [held-for-an-owner](../bugs/held-for-an-owner.md) | narrowed, and still open |
 | [memory-after-an-outage](../bugs/memory-after-an-outage.md), [starved-replays](../bugs/starved-replays.md), [expiry-backlog](../bugs/expiry-backlog.md) | memory and old data |
+| [wide-cold-start](../bugs/wide-cold-start.md), [index-roots](../bugs/m3-index-roots.md#encoded-roots) | the memory of wide lanes; the second is only narrowed |
 
 ## Its fixes that were not taken
 
@@ -45,7 +46,7 @@ Each one's test failed on 5b3c11be's code before the fix was ported. [The list o
 |---|---|
 | Accepting an abort after the coordinator's pause | It widened a wrong answer: the abort of a committed transaction. |
 | Three excuses in the test of Quix Streams | They eased the test. |
-| Encoded roots and room for replicas, for `index-roots`; narrowed lanes, for a throttling store; one queue, for `overload` | They rest on the new ledger of memory and the new budget of puts. They are the first thing to try for those bugs. |
+| Room for replicas, for `index-roots`; narrowed lanes, for a throttling store; one queue, for `overload` | They rest on the new ledger of memory and the new budget of puts. They are the first thing to try for those bugs. |
 
 ## Its bugs
 

@@ -2,7 +2,9 @@ package group
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
+	"maps"
 	"strings"
 	"testing"
 	"time"
@@ -11,7 +13,6 @@ import (
 
 	"driftlog/internal/coordinator/shard"
 	"driftlog/internal/format"
-	"driftlog/test/known"
 )
 
 // neighbours yields the names of other groups in the test's shard.
@@ -154,26 +155,35 @@ func TestOneGroupsMembersLeaveRoomForANewGroup(t *testing.T) {
 	}
 }
 
-// The successor has half the memory of the node that admitted the groups.
-func TestASuccessorLoadsNoMoreGroupsThanItHasRoomFor(t *testing.T) {
-	const nodeBytes = 256 << 10
+// Their records are small, so nothing before the shard can tell.
+func TestASuccessorClosesAShardWhoseAssignmentsItCannotHold(t *testing.T) {
 	r := newRig(t)
-	r.maxBytes = nodeBytes
+	r.topics.create("refunds", 10_000)
+	request := r.newReader("a").request()
+	request.Topics = []string{"refunds"}
+	answer(r, r.ConsumerHeartbeat(request))
+	r.maxBytes = 256 << 10
 	r.takeOver()
-	r.pass(time.Second)
-	for job := range neighbours {
-		if answer(r, r.Commit(CommitRequest{Group: job, From: outsider, Commits: []Commit{{Partition: payments(0)}}}))[0] != nil {
-			break
+	r.Fits = func() error {
+		if r.Bytes() > r.MostBytes() {
+			return errors.New("too much")
 		}
+		return nil
 	}
-	admitted := r.machine().state.Bytes()
-	r.maxBytes = nodeBytes / 2
+	if r.Open(testShard, maps.Clone(r.stored), r.chain); r.IsOpen(testShard) || r.Bytes() != 0 {
+		t.Errorf("it holds %d bytes", r.Bytes())
+	}
+}
+
+func TestNoNumberOfTakeoversLetsMembersFillMoreThanANodeCanHold(t *testing.T) {
+	r := newRig(t)
+	r.maxBytes = 2 << 20
 	r.takeOver()
 	r.pass(time.Second)
-	switch loaded := r.machine().state.Bytes(); {
-	case admitted > nodeBytes || loaded > admitted:
-		t.Errorf("with room for %d bytes it took %d, and its successor %d", nodeBytes, admitted, loaded)
-	case loaded > r.maxBytes:
-		known.Shows(t, "inherited-groups", "it holds %d bytes, with room for %d", loaded, r.maxBytes)
+	answer(r, r.commit(outsider, payments(0), 1))
+	state := r.machine().state
+	state.Hold(int(r.MostBytes()) - r.maxBytes/8)
+	if r.Open(testShard^1, nil, r.chain); state.HasRoom(1) {
+		t.Error("an opening has made more room")
 	}
 }

@@ -21,6 +21,9 @@ const (
 
 const needDivisor = 8
 
+// Groups fill a node's whole heap at mostEighths of its room. What it admits beyond its room ends at lastEighths.
+const mostEighths, lastEighths = 20, 18
+
 func (n Need) partOf(bytes int) int { return bytes - int(n)*(bytes/needDivisor) }
 
 // room is what all shards share, wherever they are. See cluster.go.
@@ -66,12 +69,12 @@ func (c *contents) maxBytes(need Need) int {
 	r := c.room
 	taken := r.taken()
 	bytes := max(c.bytes+need.partOf(r.maxBytes)-taken, need.partOf(r.ownBytes()))
-	// A node cannot refuse the shards that it takes over, and they may fill it. What exists keeps its eighths on top of them.
-	// Each opening grants those anew, so the one for what lasts ends at twice the room.
+	// The shards that a node takes over may fill it. What exists keeps its eighths on top of them.
+	// Each opening grants those anew, so the one for what lasts ends at twice the room, and the other at lastEighths.
 	if openings := r.openings.Load(); openings != c.baseOpenings {
 		c.baseBytes, c.baseOpenings = c.bytes, openings
 	}
-	if need == Resume || need == Grow && taken <= 2*r.maxBytes {
+	if need == Resume && int(r.bytes.Load()) <= r.maxBytes/needDivisor*lastEighths || need == Grow && taken <= 2*r.maxBytes {
 		bytes = max(bytes, c.baseBytes+int(Start-need)*(r.maxBytes/int(format.Shards)/needDivisor))
 	}
 	return min(bytes, need.partOf(MaxBytes))

@@ -9,10 +9,16 @@ import (
 )
 
 // A Follower is a [chain.Follower] whose fold is a whole [State].
-type Follower struct{ *chain.Follower }
+type Follower struct {
+	*chain.Follower
+	// Hold is told the [State.RecordBytes] so far while a checkpoint is decoded, and an error ends that. It may be nil.
+	Hold func(recordBytes int64) error
+}
 
 func NewFollower(client store.Client, lane format.LaneID) *Follower {
-	return &Follower{chain.NewFollower(client, lane, wholeLoader{})}
+	f := &Follower{}
+	f.Follower = chain.NewFollower(client, lane, wholeLoader{f})
+	return f
 }
 
 // State is the fold so far, or nil before the first CatchUp.
@@ -28,15 +34,15 @@ func (f *Follower) TakeOver(ctx context.Context, self format.NodeID, nonce forma
 	return state, err
 }
 
-type wholeLoader struct{}
+type wholeLoader struct{ f *Follower }
 
 func (wholeLoader) Strip(*format.Segment) {}
 
-func (wholeLoader) Load(ctx context.Context, client store.Client, lane format.LaneID, next format.Position) (chain.Fold, error) {
+func (l wholeLoader) Load(ctx context.Context, client store.Client, lane format.LaneID, next format.Position) (chain.Fold, error) {
 	if next == chain.Nowhere {
 		return NewState(lane), nil
 	}
-	state, err := LoadCheckpoint(ctx, client, lane, next)
+	state, err := loadCheckpoint(ctx, client, lane, next, l.f.Hold)
 	if err != nil {
 		return nil, err
 	}
