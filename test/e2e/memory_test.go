@@ -74,10 +74,13 @@ func TestMemoryHoldsWhenCrowdsAskAboutManyTopics(t *testing.T) {
 	s := besiege(t)
 	names := append(s.createTopics("device", 5000, 1), s.createTopics("wide", 3, 8000)...)
 	replicas := strings.Repeat("0:1,", 8000)
-	s.ask(&kmsg.AlterConfigsRequest{Resources: []kmsg.AlterConfigsRequestResource{{
-		ResourceType: kmsg.ConfigResourceTypeTopic, ResourceName: "wide-0",
-		Configs: []kmsg.AlterConfigsRequestResourceConfig{{Name: "leader.replication.throttled.replicas", Value: &replicas}},
-	}}})
+	const heavyItems = 30
+	for _, name := range names[:heavyItems] {
+		s.ask(&kmsg.AlterConfigsRequest{Resources: []kmsg.AlterConfigsRequestResource{{
+			ResourceType: kmsg.ConfigResourceTypeTopic, ResourceName: name,
+			Configs: []kmsg.AlterConfigsRequestResourceConfig{{Name: "leader.replication.throttled.replicas", Value: &replicas}},
+		}}})
+	}
 
 	named := &kmsg.MetadataRequest{Version: 12}
 	configs := &kmsg.DescribeConfigsRequest{Version: 4, IncludeSynonyms: true, IncludeDocumentation: true}
@@ -91,11 +94,11 @@ func TestMemoryHoldsWhenCrowdsAskAboutManyTopics(t *testing.T) {
 		if i < 300 {
 			creations.Topics = append(creations.Topics, kmsg.CreateTopicsRequestTopic{Topic: "new-" + name, NumPartitions: 1, ReplicationFactor: 1})
 		}
-		if i < 30 {
+		if i < heavyItems {
 			wideCreations.Topics = append(wideCreations.Topics, kmsg.CreateTopicsRequestTopic{Topic: "new-" + name, NumPartitions: 50_000, ReplicationFactor: 1})
 			growth.Topics = append(growth.Topics, kmsg.CreatePartitionsRequestTopic{Topic: name, Count: 50_000})
 			changes.Resources = append(changes.Resources, kmsg.IncrementalAlterConfigsRequestResource{
-				ResourceType: kmsg.ConfigResourceTypeTopic, ResourceName: "wide-0",
+				ResourceType: kmsg.ConfigResourceTypeTopic, ResourceName: name,
 				Configs: []kmsg.IncrementalAlterConfigsRequestResourceConfig{
 					{Name: "leader.replication.throttled.replicas", Op: kmsg.IncrementalAlterConfigOpAppend, Value: new("1:1")},
 				},

@@ -1,0 +1,37 @@
+# Independent tests of ed801684, and of the fixes after it
+
+All were made by models that had written none of the code, on real processes. Their finds are in [the list of bugs](../bugs/README.md). This page has what they covered, what the fixes cost, and the leads that are left.
+
+| test | covered | not covered |
+|---|---|---|
+| the core | Twelve fault runs with 3 to 10 nodes and 800,000 events. No acknowledged event was lost, repeated or reordered, and no transaction torn. It judged promises 2-10, 12-14, 17, 21, 22, 27, 29-33, 35, 37, 39-41, 50, 51, 58, 80, 92-98, 102-108, 126, 149, 192 and 196. | the promises of time, and order without idempotence |
+| clients and connectors | Eight clients on transactional, compacted and trimmed logs. Five fault runs, two with TLS and ACLs. Exactly-once Streams and MirrorMaker 2 under faults. | the rest of Connect, certificates, cuts, old releases |
+| the operator's tools | Rolls to and from 5b3c11be, restores, events of 8 to 48 MB on a node of 256 MiB, and three alerts | limits on connections, groups and the catalog. Helm and lifecycle rules were only read. |
+
+## What the fixes cost
+
+ed801684 and a build with the first half of the fixes ran `make bench` for 15 s, three times in turn, on a separate machine of 32 cores. That build had the shared partitions, the gaps before a start, and the first roll call of clients.
+
+| | ed801684 | with the fixes |
+|---|---|---|
+| `swarm`: ack p99, ms | 1,071, 182, 193 | 179, 178, 190 |
+| `swarm`: nodes' cores | 3.46, 3.34, 3.05 | 2.96, 3.04, 3.21 |
+| `transactions`: commit p50, ms | 415, 416, 413 | 414, 414, 415 |
+| `transactions`: store requests a second | 197, 197, 197 | 208, 208, 208 |
+
+The one clear cost is 11 more gets a second with transactions. In the run with a p99 of a second, the load's own generator was late.
+
+## A rehearsal of CI on a machine that stalled
+
+For 80 s, two fault runs and six tests of `race-e2e` stalled together, on three separate sets of cores. Nodes of tests that pause nothing logged that they had been paused, and stores in memory did not answer either.
+We take that for the machine's host, and did not find what it was doing. `make chaos` broke five promises of time or of sessions then, and none about data.
+
+## Leads that have no test yet
+
+- Under KIP-848 with kills, Java's `poll()` twice threw "Cannot set a new position without a valid current position".
+- Two members of a classic franz-go group once held a partition for 50 ms.
+- A late InitProducerId may fence a live producer.
+- Java splits batches without end if an oversized event shares one with a tiny event. At a modest rate, Kafka did not stall and Driftlog did.
+- A transactional librdkafka producer once hung for 20 s after its machine's link had failed three times. That was with the first roll call of clients, which has been replaced.
+- `group describe` and `status` count trimmed events as lag, and partitions with no commit. The metric counts neither, so its alert does not see that lag.
+- Snappy events of 15 MB took a node of 256 MiB to 251, with no other load.
