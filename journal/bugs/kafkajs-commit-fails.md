@@ -8,6 +8,12 @@
 
 **The test.** `TestKafkaJSsCommitOutlastsALateMarker` holds the marker back for 28 s. It used to for 7.
 
+## At an orderly stop
+
+An independent test of clients found that a rolling restart ended 2 to 5 of 20 stock producers. A node that is leaving is no deputy, so once it had handed its shard over, each of its repeats got NOT_COORDINATOR.
+It now passes on an EndTxn that its client would not repeat, and waits for the answer before it closes connections. That can lengthen a stop, within the bound that it had.
+`TestKafkaJSsCommitOutlivesTheStopOfItsCoordinator` shows it.
+
 ## With another client id
 
 Any move used to end such a producer at its next commit, however long it had been idle. Clients of that version send no EndTxn behind an Add that is unanswered.
@@ -15,6 +21,8 @@ So an EndTxn now counts as sent after the last Add of its producer that succeede
 `TestKafkaJSsCommitOutlivesAMoveThatCameBeforeItsAdd` shows it, and `TestAnAddDoesNotLetALateEndTxnPassForANewOne` that a late one is still kept out.
 
 ## What is left
+
+A commit fails if the node that has it dies, or has to exit before a slow store lets it be answered. KafkaJS then asks no other node.
 
 The coordinator may change between a transaction's last Add and its EndTxn. Only a client with `kafkajs` in its id is served so, and has its EndTxn taken on a connection that is older than its coordinator.
 KafkaJS greets only its seed, so on other connections its requests are those of a Sarama that does not name itself. That one does repeat EndTxn, and a late copy would end its next transaction.

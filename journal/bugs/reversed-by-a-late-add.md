@@ -21,3 +21,9 @@ KafkaJS is spared: it does not repeat AddOffsetsToTxn, and cannot abort once it 
 Three tests of other rules sent an Add on such a connection, and now connect anew first.
 
 **The cost.** Without KIP-890, a producer's first transaction after a move waits for one more round trip and its client's backoff.
+
+## An abort that could not meet the challenge
+
+In a fault run, a new owner put librdkafka's Add off, and the abort behind it then got INVALID_TXN_STATE. The history does not say why. One way is that a part had been refused in that epoch, as a woken zombie's is, since that counted as an earlier abort.
+From release 2, librdkafka takes a new epoch after each abort, so its abort now meets the challenge regardless: `TestAnAbortThatLeavesItsEpochMeetsAChallengeThoughAPartWasOnceRefused`.
+The other way is a second change of owner between the two requests. That is left, as a case of `abort-after-a-lost-add`.

@@ -198,6 +198,18 @@ func TestLibrdkafkaThatIsBusyWithAnotherTopicGetsNoMarkerForFiveMinutes(t *testi
 	})
 }
 
+func TestLibrdkafkaThatCommitsAsNoMemberHasItsMarkerHeld(t *testing.T) {
+	virtual.Run(t, func(t *testing.T, c *virtual.Cluster) {
+		r := startLibrdkafka(t, c)
+		time.Sleep(5 * time.Minute) // a young cluster moves shards
+		r.commit(1)
+		r.want(1, 5*time.Second, 8, 4)
+		r.want(5, 12*time.Second, 8)
+		r.commit(5)
+		r.want(5, 2*time.Second, 8, 7)
+	})
+}
+
 func TestLibrdkafkaThatNeverCommitsGetsTheLastMarkerInTheEnd(t *testing.T) {
 	virtual.Run(t, func(t *testing.T, c *virtual.Cluster) {
 		r := startMember(t, c, "payments")

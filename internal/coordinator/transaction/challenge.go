@@ -35,9 +35,9 @@ func (c *challenge) metBy(r AddRequest, on part.Connection) bool {
 }
 
 // meetChallengeByAbort is for librdkafka, which aborts in place of repeating an AddRequest.
-// The two cannot both be late ones unless the epoch has had an abort.
-func (t *id) meetChallengeByAbort(on part.Connection) {
-	if on.ID == 0 || t.challenge.connection != on.ID || t.tainted {
+// The two cannot both be late ones unless the epoch has had an abort, which it has not if each of the producer's aborts ends one.
+func (t *id) meetChallengeByAbort(r EndRequest, on part.Connection) {
+	if on.ID == 0 || t.challenge.connection != on.ID || t.tainted && !r.LeavesEpoch {
 		return
 	}
 	if t.movedOn = true; t.challenge.place != nil && t.marked() {

@@ -59,3 +59,19 @@ func TestAnAddThatIsSentOnceIsNotPutOff(t *testing.T) {
 	p := r.challenged()
 	answer(r, r.For(&deputy.Origin{Caller: auth.Unrestricted, Connection: r.on}).Add(AddRequest{ID: ledger, From: p, Places: []part.Place{b.Place}, SentOnce: true}))
 }
+
+func TestAnAbortThatLeavesItsEpochMeetsAChallengeThoughAPartWasOnceRefused(t *testing.T) {
+	for leaves, want := range map[bool]error{true: nil, false: kerr.InvalidTxnState} {
+		r := newRig(t)
+		p := r.start()
+		answer(r, r.end(p, commit))
+		r.say(part.Enlist, p, b) // a zombie's
+		r.chain.flush()
+		r.takeOver()
+		wantRefusal(r, r.add(p, a), kerr.ConcurrentTransactions)
+		for _, want := range []error{deputy.ErrOldConnection, want} {
+			wantRefusal(r, r.For(&deputy.Origin{Connection: r.on}).End(EndRequest{ID: ledger, From: p, LeavesEpoch: leaves}), want)
+			r.connect()
+		}
+	}
+}

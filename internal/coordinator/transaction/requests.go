@@ -89,6 +89,8 @@ type EndRequest struct {
 	OwnEpoch bool
 	// SentOnce says that the producer goes no further in its epoch unless this very request is answered. So it cannot be late, on any connection.
 	SentOnce bool
+	// LeavesEpoch says that the producer asks for a new epoch after each abort.
+	LeavesEpoch bool
 	// HidesLosses says that the producer commits though a batch has expired, and adds only topics that it has an event for.
 	HidesLosses bool
 	// Spare is a producer id that nobody has, if NeedsSpare.
@@ -125,7 +127,7 @@ func (r EndRequest) apply(m *machine, ticket shard.Ticket, on part.Connection) e
 		return nil
 	case !r.SentOnce && !t.gate.Pass(on, m.config.Now()):
 		if wish == aborted {
-			t.meetChallengeByAbort(on)
+			t.meetChallengeByAbort(r, on)
 		}
 		return deputy.ErrOldConnection
 	case t.reverses(wish):

@@ -20,7 +20,7 @@ func (s *Server) endTxn(c *call, req *kmsg.EndTxnRequest) {
 	end := transaction.EndRequest{
 		ID: req.TransactionalID, From: transaction.Epoch{ProducerID: req.ProducerID, Number: req.ProducerEpoch},
 		Commit: req.Commit, OwnEpoch: req.Version >= ownEpochVersion,
-		SentOnce: c.request().SentOnce(), HidesLosses: c.conn.client.HidesLosses(),
+		SentOnce: c.request().SentOnce(), HidesLosses: c.conn.client.HidesLosses(), LeavesEpoch: c.conn.client.AbortedCode() != 0,
 	}
 	c.showConnection()
 	c.dateByAdd(req.ProducerID)
