@@ -63,6 +63,8 @@ type worker struct {
 	// tainted says that a transaction of the epoch has aborted.
 	tainted bool
 	current *txn
+	// outran is a transaction whose markers may not all be committed: see transactions_haste.go.
+	outran *txn
 
 	dialer
 }
@@ -214,7 +216,7 @@ func (k *worker) init() bool {
 
 func (k *worker) beginEpoch(epoch transaction.Epoch) {
 	k.note(producerIDReplaced, k.epoch != transaction.NoEpoch && k.epoch.ProducerID != epoch.ProducerID)
-	k.epoch, k.tainted = epoch, false
+	k.epoch, k.tainted, k.outran = epoch, false, nil
 	k.sequences, k.givenUp = map[format.Partition]int32{}, map[format.Partition]*write{}
 }
 
@@ -325,7 +327,7 @@ func (k *worker) transact() bool {
 		tasks++
 		k.spawn(func() {
 			switch restless := k.faulty && k.tainted && k.transactions.mix.restless; {
-			case last != nil && last.outrun && last.changedHands(place), restless && k.chance(0.15): // as if a zombie of an earlier build had answered a retry of the Add
+			case last != nil && last.outrun && last.changedHands(place), restless && k.chance(0.15) && k.outran == nil: // as if a zombie of an earlier build had answered a retry of the Add
 				x.added, x.addedAtZombie, x.unswept = true, true, true
 				k.spawn(func() { k.add(x, place) })
 				k.wait(k.between(0, 3*k.scenario.latency.most))
@@ -417,7 +419,9 @@ func (k *worker) add(x *txn, place part.Place) bool {
 		n.note(addAtZombie, t != nil && t.superseded())
 		return func() (struct{}, error) {
 			_, err := answerOf(n, pending)
-			n.tracef("%v adds %v to %v: %v", n, place, x, err)
+			if n.tracef("%v adds %v to %v: %v", n, place, x, err); err == nil && !k.caughtUp(x, t) {
+				err = kerr.ConcurrentTransactions
+			}
 			return struct{}{}, err
 		}
 	})
@@ -539,6 +543,7 @@ func (k *worker) end(x *txn) bool {
 	}
 	switch {
 	case x.outrun:
+		k.outran = x
 		k.settle(x, committed, "a part has been told so")
 		return true
 	case errors.Is(err, kerr.InvalidTxnState) && (x.addedAtZombie || x.writesToDeleted()):

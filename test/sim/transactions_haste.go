@@ -49,3 +49,12 @@ func (k *worker) repeatsEnd(x *txn) func() bool {
 		return !x.outrun
 	}
 }
+
+// caughtUp is for an Add that an owner has taken. Only a live one shows that the last transaction's markers are committed. Until then the worker
+// writes only to places that have changed hands: an earlier build answered EndTxn only once the others' owners had heard of the commit.
+func (k *worker) caughtUp(x *txn, at *ownership) bool {
+	if k.outran != nil && x.number > k.outran.number && at != nil && !at.superseded() {
+		k.outran = nil
+	}
+	return k.outran == nil
+}
