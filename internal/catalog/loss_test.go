@@ -174,8 +174,9 @@ func TestTheLossOfAnyOneClaimGivesNoProducerIDTwice(t *testing.T) {
 		return client, last
 	}
 	sample, _ := lay()
-	for _, key := range keysOf(t, sample, "") {
+	for i := range keysOf(t, sample, "") {
 		client, last := lay()
+		key := keysOf(t, client, "")[i] // which goes by the clock, and so need not be the sample's
 		lose(t, client, key)
 		if id, err := NewProducerIDs(client).NewProducerID(t.Context()); err != nil || id <= last {
 			t.Errorf("without %s, id %d follows %d: %v", key, id, last, err)
