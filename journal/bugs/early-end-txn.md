@@ -68,7 +68,7 @@ Two rules are kept for such nodes: an inherited part takes no write until it is 
 
 The simulator then lost the two mutants that add to an inherited part, since its producers all waited for their answers. Some [now go on without one](../../test/sim/transactions_haste.go), as an earlier build would let them, and it catches both again.
 They do so once the commit is recorded and a part's place has changed hands, which is just when a marker may have been lost.
-At first they could also write to a place whose old owner had not heard of the commit, which no build allows. That tore transactions in two runs of 2,500, and was the simulator's fault.
+At first they could also write to a place whose old owner had not heard of the commit, which no build allows. That tore transactions in two runs of 2,500, and was the simulator's fault. So was a third, in which one took the late commit of a part that never landed for its own.
 
 **Wrong guess:** that an empty transaction under KIP-890 could wait like any other. An id has 16 places for waiters, and the simulator spends an id's epochs by ending 32,000 empty
 transactions at once. Its count of rare paths showed that no producer ran out of epochs any more. Such an EndTxn has no marker to wait for, and is answered on its record, as before.

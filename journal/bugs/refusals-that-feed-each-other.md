@@ -33,6 +33,9 @@ Equal heartbeats in one topic would then have let in the copies of distinct paym
 The counts are in the owner's memory, so a new owner begins them again.
 
 **On a bad store.** One run of the independent check, on four cores, had no copy among 349,191 events. Its impatient Java and librdkafka producers failed 8,294 of 32,154, of which 684 were refused, and all had acks again afterwards.
-The repeating producer itself was scripted, and not run with a real client.
+That run was of the first version.
+
+**With librdkafka,** in one run each. A producer sent "+1" with whole seconds to 24 partitions, and one event that was too large. At 450 events a second it failed 728 before the fix and 234 after, and at 50 a second 77 and 19.
+All four chains ended within 4 s, so only the scripted test has one that would last. Beside equal heartbeats, five cuts stored four payments twice under the first version, and none now. Nor did eleven cuts with whole seconds.
 
 **The tests** are `TestRefusalsDoNotFeedEachOtherThoughTheRepeatedEventsKeepChanging` and `TestCopiesAreRefusedInOneOutageAfterAnotherButNotForEver`.

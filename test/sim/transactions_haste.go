@@ -14,12 +14,26 @@ import (
 const hastePatience = 3 * time.Second
 
 // noteCommit sees when a commit is first told to a partition, which shows that it has been recorded.
+// A part that never landed may have had the same first offset, under an earlier owner, and its transaction's commit shows nothing.
 func (w *world) noteCommit(m part.Message) {
-	if open := w.transactions.openPart(m.Part.Partition, m.Producer.ID); m.Kind == part.Commit && !m.Part.IsGroup() && open != nil && open.first == m.Part.First {
+	if m.Part.IsGroup() {
+		return
+	}
+	ts, start := w.transactions, partStart{m.Part.Partition, m.Producer.ID, m.Part.First}
+	ts.lastOpened[start] = max(ts.lastOpened[start], int64(m.Part.Opened))
+	if m.Kind != part.Commit || int64(m.Part.Opened) < ts.lastOpened[start] {
+		return
+	}
+	if open := ts.openPart(m.Part.Partition, m.Producer.ID); open != nil && open.first == m.Part.First {
 		if x := open.writes[0].txn; x.toldAt == 0 {
 			x.toldAt = w.now
 		}
 	}
+}
+
+type partStart struct {
+	partition       format.Partition
+	producer, first int64
 }
 
 // changedHands reports whether a place's owner has come since a commit was recorded.

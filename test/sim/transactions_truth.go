@@ -28,10 +28,12 @@ type ledger struct {
 	writes map[int64]*write
 	// parts are in the order of their first offsets.
 	parts map[format.Partition][]*truePart
+	// lastOpened is for [world.noteCommit].
+	lastOpened map[partStart]int64
 }
 
 func newLedger() ledger {
-	return ledger{writes: map[int64]*write{}, parts: map[format.Partition][]*truePart{}}
+	return ledger{writes: map[int64]*write{}, parts: map[format.Partition][]*truePart{}, lastOpened: map[partStart]int64{}}
 }
 
 type fate string
