@@ -39,20 +39,24 @@ while not {'one': keys, 'eof': at_end, 'position': consumer.position(partition)[
         keys.append(event.key().decode())
     elif event.error().code() == KafkaError._PARTITION_EOF:
         at_end = True
-time.sleep(2)
+time.sleep(45 if how == 'idle' else 2)
 consumer.close()
 print(*keys)`
 
 func TestLibrdkafkaCommitsNothingUnreadOfATransactionalTopicWhenItCloses(t *testing.T) {
-	for _, how := range []string{"classic", "consumer", "assign"} {
+	for _, how := range []string{"classic", "consumer", "assign", "idle"} {
 		t.Run(how, func(t *testing.T) {
 			forEachOf(t, []Client{Librdkafka}, func(t *testing.T, client Client) {
-				r := newRig(t, 1)
+				r := newRig(t, 1, func(r *rig) {
+					if how == "assign" {
+						r.firstNodes = 1 // a young cluster may move its coordinator
+					}
+				})
 				r.endTransactions("read", "unread", "unread")
 				r.runPython(client, readAndClose, how, "one")
 				switch commit := r.firstCommit(); {
 				case commit == 1 || commit == 2: // the event, and its marker
-				case how == "assign":
+				case how == "idle":
 					known.Shows(t, "close-skips", "it read offset 0, and committed %d", commit)
 				default:
 					t.Errorf("it read offset 0, and committed %d", commit)
