@@ -25,3 +25,10 @@ and the dead member is still within its session and 8.5 s. The same with a kill 
 An independent review found that the diagnosis holds, in franz-go's source and in the run's history, but that the first check was weaker than its one symptom: it also excused a member that was still retrying, one that was slow to come back, and a rebalance that began before the death.
 Now the open bug must follow the death, the member must have made no lookup since the freeze began, and it must promptly send a SyncGroup to another node; so narrowed, the check is as strict as this history allows.
 The history has no joins, so a join's age, and that the woken node was the one that refused it, are still inferred.
+
+## The same with a SyncGroup
+
+A run of `make chaos-all-features` broke that promise again. A member died at 112.92 s, as a round of joins ended. Both survivors sent SyncGroup at 112.96 s, and again to each new coordinator, so we infer that the dead one was their leader.
+At 127.92 s their coordinator got SIGTERM. It answered NOT_COORDINATOR at 128.03 s, a session and 70 ms after their first try, and both gave up.
+
+No fix was tried. A stopping node might pass such a request on, but it has only 2 s. The run now expects this case too, and `TestOnlyASyncThatHasOutlastedItsSessionBehindADeadMemberMayBeGivenUp` has its near misses.

@@ -59,3 +59,34 @@ func TestOnlyAJoinThatHasOutlastedItsSessionBehindADeadMemberMayBeGivenUp(t *tes
 		}
 	}
 }
+
+func TestOnlyASyncThatHasOutlastedItsSessionBehindADeadMemberMayBeGivenUp(t *testing.T) {
+	type run struct {
+		first, last, next, drop history.Entry
+		dead                    orphan
+		stop                    fault
+	}
+	for name, doctor := range map[string]func(*run){
+		"":                                 func(*run) {},
+		"it was forgotten":                 func(r *run) { r.drop.Code = kerr.UnknownMemberID.Code },
+		"its session had not passed":       func(r *run) { r.first.At = s(113.1) },
+		"the member had died long before":  func(r *run) { r.dead.death.At = s(111) },
+		"the dead member had gone":         func(r *run) { r.dead.readAt = s(127) },
+		"another node was stopped":         func(r *run) { r.stop.node = "n1" },
+		"that node was stopped long ago":   func(r *run) { r.stop.outer.from = s(125) },
+		"the group did not settle in time": func(r *run) { r.next.At = s(137) },
+	} {
+		r := run{
+			first: history.Entry{At: s(112.96), Node: "n1"}, last: history.Entry{At: s(127.04), Node: "n5"}, next: history.Entry{At: s(131)},
+			drop: history.Entry{At: s(128.03), Code: kerr.NotCoordinator.Code},
+			dead: orphan{history.Entry{At: s(112.92), Value: int64(15 * time.Second)}, s(132)},
+			stop: fault{effect: history.Down, node: "n5", outer: span{s(127.92), s(131)}},
+		}
+		doctor(&r)
+		c, m := &checker{}, &mortals{orphans: []*orphan{&r.dead}}
+		c.conditions.faults, c.lookups.syncs = []*fault{&r.stop}, []history.Entry{r.first, r.last, r.next}
+		if bug := m.syncedTooLong(c, r.drop); (bug == longJoin) != (name == "") {
+			t.Errorf("%q, and the bug is %q", name, bug)
+		}
+	}
+}

@@ -69,7 +69,7 @@ func (m *mortals) check(c *checker) {
 	}
 	m.drops = slices.DeleteFunc(m.drops, c.gaveUpByItself)
 	for _, drop := range m.drops {
-		c.brokenBy(cmp.Or(c.droppedBy(drop), m.joinedTooLong(c, drop)), LiveMembersStay, drop.At, "%s lost its place in group %s: %s", drop.Client, drop.Group, drop.Text)
+		c.brokenBy(cmp.Or(c.droppedBy(drop), m.joinedTooLong(c, drop), m.syncedTooLong(c, drop)), LiveMembersStay, drop.At, "%s lost its place in group %s: %s", drop.Client, drop.Group, drop.Text)
 	}
 }
 
@@ -102,6 +102,30 @@ func (m *mortals) joinedTooLong(c *checker, drop history.Entry) (bug string) {
 			c.droppedBy(first) != "" && !slices.ContainsFunc(c.lookups.syncs, synced)
 	}
 	if drop.At-died > session+expelBound || !slices.ContainsFunc(m.drops, began) {
+		return ""
+	}
+	return longJoin
+}
+
+// syncedTooLong is that bug for a SyncGroup. A member must have died just before that was first sent, over a session ago,
+// and may still be waited for. The node that had the last try must have just been told to stop, and the member must soon be back.
+func (m *mortals) syncedTooLong(c *checker, drop history.Entry) (bug string) {
+	i := slices.IndexFunc(m.orphans, func(o *orphan) bool { return o.death.Group == drop.Group && o.readAt > drop.At })
+	if drop.Code != kerr.NotCoordinator.Code || i < 0 {
+		return ""
+	}
+	died, session := m.orphans[i].death.At, time.Duration(m.orphans[i].death.Value)
+	syncsIn := func(during span) []history.Entry {
+		return slices.DeleteFunc(slices.Clone(c.lookups.syncs), func(e history.Entry) bool { return e.Client != drop.Client || !during.covers(span{e.At, e.At}) })
+	}
+	tries := syncsIn(span{died, drop.At})
+	if len(tries) == 0 || tries[0].At-died > franzTimeout || drop.At-tries[0].At < session || drop.At-died > session+expelBound {
+		return ""
+	}
+	stopping := slices.ContainsFunc(c.conditions.faults, func(f *fault) bool {
+		return f.effect == history.Down && f.node == tries[len(tries)-1].Node && f.outer.from <= drop.At && drop.At-f.outer.from < stopBound
+	})
+	if !stopping || len(syncsIn(span{drop.At, died + session + expelBound})) == 0 {
 		return ""
 	}
 	return longJoin
