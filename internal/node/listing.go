@@ -37,7 +37,8 @@ var errShardUnlisted = errors.New("some shard has no coordinator that clients wo
 // changed coordinator meanwhile, since it may not ask the new one.
 //
 // A shard that has left this node since the listing began may be in no other answer. A client that removes
-// repeated names gets that too, and any other is refused. See journal/bugs/partial-listings.md.
+// repeated names gets that too. So does one with [shard.KeepsNames] if it left just now, since a refusal
+// would not make it ask the others again. Any other is refused. See journal/bugs/partial-listings.md.
 type lister struct {
 	node *Node
 	// life is how long ago a listing may have begun, for a [shard.Repeater].
@@ -71,7 +72,7 @@ func (l *lister) pick(ctx context.Context, from shard.Repeater, list func([]form
 		began = coordinatorsAmong(arrival.Brokers, arrival)
 	}
 	since := time.Now().Add(-sideBySide)
-	if from != 0 {
+	if from != 0 && from&shard.KeepsNames == 0 {
 		since = time.Now().Add(-l.life)
 	}
 	now, err := l.confirm(ctx, arrival.Brokers)

@@ -20,3 +20,10 @@ An independent test of clients had members that commit a map of all the offsets 
 
 The coordinator is now asked, with the commit. That code is given only while the group is rebalancing, or the member is still assigned a partition that is gone. Otherwise it is UNKNOWN_TOPIC_OR_PARTITION, as from Kafka.
 The test has that case, which failed before. A coordinator of commit 5b3c11be gives no answer to the question, so its groups keep the first stall.
+
+## That brought the stall back for cooperative members
+
+An independent test of groups had a cooperative member call `commitSync` in `onPartitionsRevoked`. It read nothing for 60 s, as on Kafka. It revokes after SyncGroup, when the group is stable and its assignment lacks the topic.
+
+A member is now also out of date if it owned a partition that is gone when it last joined. It joins again after revoking anyway, and then owns none, so the rebalances end.
+`TestACooperativeJavaMemberIsOutdatedUntilItHasGivenUpADeletedTopic` failed before.

@@ -38,6 +38,13 @@ One node answered while all was well, a shard then moved to it, and the shard's 
 
 **The cost.** Those refusals. For a minute after a move, the broker that lists a group to Java or franz-go need not be its coordinator.
 
+## That fix gave an older franz-go each group twice
+
+An independent test of groups restarted a node. For over a minute, a plain ListGroups by franz-go 1.18.1 then had 60 or more entries for 30 groups. We had assumed that every release removes repeats. 1.21.7 does, and 1.20.7 does not.
+
+A release before 1.21.7 now gets only the shards that left in the last 250 ms. In that time it can still have a name twice, which kadm removes. Leaving them out, or refusing, could give it a short list, which is worse.
+One that tells no release is taken for a new one. `TestAnOldFranzGoIsToldOfNoGroupTwiceAfterARestart` failed before.
+
 ## What is left
 
 `moved-while-listed` is left for a client that keeps repeated names, and asks only the brokers of an old Metadata or asks one of them late.

@@ -184,6 +184,26 @@ func TestAListingIsWholeThoughItsCoordinatorIsStoppedAndStartedInTheMiddle(t *te
 	})
 }
 
+func TestAnOldFranzGoIsToldOfNoGroupTwiceAfterARestart(t *testing.T) {
+	virtual.Run(t, func(t *testing.T, c *virtual.Cluster) {
+		startListed(t, c, shapes["one-lane"])
+		owner := c.Owner(orders, 0)
+		owner.Stop()
+		time.Sleep(2 * time.Second)
+		owner.Restart()
+		time.Sleep(5 * time.Second)
+		total := 0
+		for _, n := range c.Nodes() {
+			listed := map[string]bool{}
+			listAt(t, c, c.Client(kgo.SeedBrokers(n.Address), kgo.SoftwareNameAndVersion("kgo", "v1.18.1")).SeedBrokers()[0], listed)
+			total += len(listed)
+		}
+		if total != listedNames {
+			t.Errorf("the three lists have %d entries for %d groups", total, listedNames)
+		}
+	})
+}
+
 // Sarama, kafka-python and librdkafka ask the brokers of their last Metadata, which may be minutes old.
 func TestAListingHasTheGroupsOfANodeThatItsClientHasNotHeardOf(t *testing.T) {
 	virtual.Run(t, func(t *testing.T, c *virtual.Cluster) {

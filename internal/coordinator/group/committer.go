@@ -58,6 +58,7 @@ func (c *consumer) hasHeldSince(member *consumerMember, p TopicPartition, epoch 
 }
 
 // checkAssignment fails for a classic member whose group is rebalancing, or which is assigned a partition that no longer exists.
+// It also fails for one that owned such a partition when it joined: a cooperative member gives that up after the rebalance, and joins again.
 func (g *group) checkAssignment(from Identity) error {
 	c, ok := g.membership.(*classic)
 	if !ok || c.members[from.Member] == nil {
@@ -70,6 +71,13 @@ func (g *group) checkAssignment(from Identity) error {
 	}
 	if c.phase != stable || assignment.ReadFrom(c.members[from.Member].assignment) == nil && slices.ContainsFunc(assignment.Topics, gone) {
 		return kerr.RebalanceInProgress
+	}
+	if subscription := c.subscriptionOf(c.members[from.Member]); subscription != nil {
+		for _, owned := range subscription.OwnedPartitions {
+			if gone(kmsg.ConsumerMemberAssignmentTopic(owned)) {
+				return kerr.RebalanceInProgress
+			}
+		}
 	}
 	return nil
 }

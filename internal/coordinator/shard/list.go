@@ -9,6 +9,9 @@ import (
 // A Repeater is the connection of a client that repeats a failed listing at that broker alone. It is 0 for any other client.
 type Repeater uint64
 
+// KeepsNames is set in the [Repeater] of a client that joins the brokers' lists without comparing names.
+const KeepsNames Repeater = 1 << 63
+
 // A Lister picks the shards of this node's answer to a listing, and calls list with them. It fails instead
 // if the nodes' answers might not add up to all.
 type Lister func(ctx context.Context, from Repeater, list func([]format.Shard) error) error

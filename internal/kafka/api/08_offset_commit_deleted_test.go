@@ -35,3 +35,28 @@ func TestAJavaMembersCommitForADeletedTopicGetsAnErrorThatItDoesNotRepeat(t *tes
 		})
 	}
 }
+
+func TestACooperativeJavaMemberIsOutdatedUntilItHasGivenUpADeletedTopic(t *testing.T) {
+	inVirtualTime(t, Config{}, func(t *testing.T, s *testServer) {
+		go s.groups.Run(t.Context())
+		c, commit := s.dialNamed("apache-kafka-java"), commitRequest(commitsByIDVersion, "missing", 1)
+		commitOwning := func(topic string) int16 {
+			subscription := kmsg.ConsumerMemberMetadata{
+				Version: 1, Topics: []string{"events", "missing"}, OwnedPartitions: []kmsg.ConsumerMemberMetadataOwnedPartition{{Topic: topic, Partitions: []int32{0}}},
+			}
+			joined := ask[*kmsg.JoinGroupResponse](c, &kmsg.JoinGroupRequest{
+				Group: commit.Group, MemberID: commit.MemberID, SessionTimeoutMillis: 10_000, ProtocolType: "consumer",
+				Protocols: []kmsg.JoinGroupRequestProtocol{{Name: "cooperative-sticky", Metadata: subscription.AppendTo(nil)}},
+			})
+			commit.MemberID, commit.Generation = joined.MemberID, joined.Generation
+			assignment := kmsg.ConsumerMemberAssignment{Topics: []kmsg.ConsumerMemberAssignmentTopic{{Topic: "events", Partitions: []int32{0}}}}
+			ask[*kmsg.SyncGroupResponse](c, &kmsg.SyncGroupRequest{
+				Group: commit.Group, MemberID: commit.MemberID, Generation: commit.Generation,
+				GroupAssignment: []kmsg.SyncGroupRequestGroupAssignment{{MemberID: commit.MemberID, MemberAssignment: assignment.AppendTo(nil)}},
+			})
+			return c.commitCode(commit)
+		}
+		expectCode(t, "while it revokes", commitOwning("missing"), kerr.RebalanceInProgress)
+		expectCode(t, "once it has joined again", commitOwning("events"), kerr.UnknownTopicOrPartition)
+	})
+}

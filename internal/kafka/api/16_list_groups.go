@@ -43,8 +43,11 @@ func (s *Server) listGroups(ctx context.Context, req *kmsg.ListGroupsRequest) km
 
 // repeater is for a [shard.Lister].
 func (c *call) repeater() shard.Repeater {
-	if c.conn.client.RepeatsListings() {
-		return shard.Repeater(c.conn.id)
+	switch {
+	case c.conn.client.AppendsListings():
+		return shard.Repeater(c.conn.id) | shard.KeepsNames
+	case c.conn.client.RepeatsListings():
+		return shard.Repeater(c.conn.id) &^ shard.KeepsNames // the id is random
 	}
 	return 0
 }

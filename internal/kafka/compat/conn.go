@@ -141,6 +141,7 @@ func (r Request) Recognize(req *kmsg.ApiVersionsRequest) {
 	r.notSarama.Store(!sarama.is(req.ClientSoftwareName, req.ClientSoftwareVersion))
 	r.oldSarama.Store(isOldSarama(req.ClientSoftwareName, req.ClientSoftwareVersion))
 	r.repeatsListings.Store(java.is(req.ClientSoftwareName, "") || franzGo.is(req.ClientSoftwareName, ""))
+	r.appendsListings.Store(franzGo.before("1.21.7").include(req.ClientSoftwareName, req.ClientSoftwareVersion))
 	r.greeting.Store(int32(r.Version) + 1)
 	r.discovered.Store(req.ClusterID != nil)
 	matched := Match(req.ClientSoftwareName, req.ClientSoftwareVersion)

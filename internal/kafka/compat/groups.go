@@ -14,6 +14,7 @@ type memberState struct {
 	notSarama       atomic.Bool
 	oldSarama       atomic.Bool
 	repeatsListings atomic.Bool
+	appendsListings atomic.Bool
 	// fragility is its part in [Registry.HasFragileMembers].
 	fragility     atomic.Int32
 	offsetFetches offsetFetches
@@ -40,6 +41,9 @@ func (c *Conn) MayIgnoreListingError() bool { return !c.notSarama.Load() || c.un
 
 // RepeatsListings is true of a client that, when one broker fails a listing, asks that one again and keeps the others' answers.
 func (c *Conn) RepeatsListings() bool { return c.repeatsListings.Load() }
+
+// AppendsListings is true of a franz-go that joins the brokers' lists without comparing names.
+func (c *Conn) AppendsListings() bool { return c.appendsListings.Load() }
 
 // NoteCommittedEpoch is for a commit that has a leader epoch.
 func (c *Conn) NoteCommittedEpoch() { c.ownEpochs.Store(true) }
