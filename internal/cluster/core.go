@@ -132,7 +132,7 @@ func (c *Core) Tick(now time.Duration, local Local) []links.Envelope {
 
 // Received takes a message from a peer.
 func (c *Core) Received(from format.NodeID, m links.Message) {
-	if m.Heard != (fitness.Machines{}) {
+	if m.Heard != "" {
 		c.fitness.HeardElsewhere(m.Heard)
 		return
 	}

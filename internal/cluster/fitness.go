@@ -19,7 +19,7 @@ func (c *Core) judge(awake time.Duration) {
 		Clients: c.local.Clients, Ready: c.self.Condition == format.Ready, Named: c.isNamed(), Owns: len(c.claims) > 0,
 		Pressed: c.local.Pressed, Reading: max(c.local.Reading, c.coldFor()), Refused: c.local.Refused,
 	}
-	if heard := work.Clients.Heard; heard != (fitness.Machines{}) {
+	if heard := work.Clients.Heard; heard != "" {
 		c.links.Send(links.Everyone, links.Message{Heard: heard})
 	}
 	for _, claim := range c.claims {

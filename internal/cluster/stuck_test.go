@@ -31,8 +31,8 @@ type ailments struct {
 	reached, left bool
 	// told is what it tells a client in the next tick.
 	told fitness.Referrals
-	// machine is the bit of its clients' address.
-	machine uint8
+	// machine is the hash of its clients' address.
+	machine uint32
 	// roll is what its kernel says of clients' machines.
 	roll fitness.RollCall
 }

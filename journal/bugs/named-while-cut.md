@@ -21,7 +21,7 @@ A paused client's machine still acknowledges replies and keep-alives. So after 2
 
 It comes back when a witness answers or a client comes. Otherwise it waits a minute for one machine, and for several until their connections time out.
 
-A node tells its neighbours at each tick which machines it has had requests from, as 256 bits of their addresses' hashes. A ping has no room for a field that commit 5b3c11be would skip, so that travels as an offer for a lane that cannot exist.
+A node tells its neighbours at each tick which machines it has had requests from, as 32-bit hashes of their addresses. A ping has no room for a field that commit 5b3c11be would skip, so that travels as an offer for a lane that cannot exist.
 Old nodes drop it and send none, so a node whose neighbours are all old takes the 3.5 s.
 
 ## What the first form broke
@@ -31,6 +31,10 @@ Two sound nodes of three left the brokers. Aliases made librdkafka drop its requ
 The end of a blink did it too, since TCP tries one node again sooner than another.
 
 So a silent machine itself must be heard elsewhere, in each 200 ms of its debt and the next. The tests are `TestNoNodeLeavesTheMapsWhenItsOnlyClientsLoseTheirNetworkForAMoment` and `TestAMachineWhoseOwnNetworkBlinksMovesNothing`.
+
+The second form sent a set of 256 bits. The same test gave the other machine an address with the silent one's bit, and all of it came back: 125 events stored twice, and 197 failed sends. With 180 busy machines, half of all addresses would match.
+Now whole hashes are sent, which one pair in four billion shares. `TestNoOtherMachinePassesForASilentOne` fails with the bits.
+A node still collects them in 256 places, and tells of the first in each place at each tick. So a crowd can hide a machine, which leaves the 3.5 s, but cannot pass for it.
 
 ## Wrong guesses
 
@@ -54,7 +58,7 @@ These are that check's runs, each with a new seed, on seven cores. They are of t
 **Tests.** `TestANodeThatOnlyClientsCannotReachIsOfferedToNobodyFromTwoSecondsOnUntilTheyCan` fails without the fix.
 `TestARollCallFindsSilenceOnlyIfSeveralClientsFallSilentTogetherAndNoneAnswers`, `TestSilentMachinesMoveNothingIfTheyMayHaveDied` and `TestNoNodeLeavesTheMapsWhenAllClientsMachinesVanish` have the conditions, and `TestTheKernelTellsAnIdleClientFromOneThatIsCutOff` the kernel.
 
-**The cost.** A node sends up to 36 keep-alives a second, and each neighbour up to 20 small messages. One pair of addresses in 256 shares a bit, and one's blink can then pass for a cut.
+**The cost.** A node sends up to 36 keep-alives a second, and each neighbour up to 20 messages, of four bytes for each machine and 1 KiB at most.
 
 ## What is left
 

@@ -1,6 +1,7 @@
 package fitness
 
 import (
+	"encoding/binary"
 	"hash/crc32"
 	"slices"
 	"time"
@@ -15,19 +16,29 @@ const (
 	glimpses = 3
 )
 
-// Machines is a set of clients' addresses, with a bit for each hash.
-type Machines [32]byte
+// Machines is a list of clients' machines as it is sent, each a [MachineHash].
+type Machines string
 
-// MachineBit is an address's place among [Machines].
-func MachineBit(host string) uint8 { return uint8(crc32.ChecksumIEEE([]byte(host))) }
+const hashBytes = 4
 
-// Add takes a [MachineBit].
-func (m *Machines) Add(bit uint8) { m[bit/8] |= 1 << (bit % 8) }
+// MachineHash stands for an address, and is never 0.
+func MachineHash(host string) uint32 { return max(1, crc32.ChecksumIEEE([]byte(host))) }
+
+// Add takes results of [MachineHash].
+func (m *Machines) Add(hashes ...uint32) {
+	list := []byte(*m)
+	for _, hash := range hashes {
+		list = binary.BigEndian.AppendUint32(list, hash)
+	}
+	*m = Machines(list)
+}
 
 func (m Machines) overlaps(other Machines) bool {
-	for i := range m {
-		if m[i]&other[i] != 0 {
-			return true
+	for ; len(m) >= hashBytes; m = m[hashBytes:] {
+		for rest := other; len(rest) >= hashBytes; rest = rest[hashBytes:] {
+			if m[:hashBytes] == rest[:hashBytes] {
+				return true
+			}
 		}
 	}
 	return false
@@ -63,7 +74,7 @@ func (j *Judge) HeardElsewhere(machines Machines) {
 }
 
 func (u *unheard) observe(news Clients, now time.Duration) {
-	if news.Heard != (Machines{}) || news.Asked || news.Reached {
+	if news.Heard != "" || news.Asked || news.Reached {
 		u.here.mark(now)
 	}
 	if !u.since.lasts(news.Silent > 0, 0, now) || u.here.after(u.since.at-glimpse) {

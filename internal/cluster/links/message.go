@@ -47,8 +47,8 @@ type Envelope struct {
 
 // Encode writes the message for a peer that speaks a version. All that are served have the same bytes so far.
 func (m Message) Encode(e *format.Encoder, _ format.Version) {
-	if m.Heard != (fitness.Machines{}) {
-		m.Lane, m.Offer = noLane, m.Heard[:]
+	if m.Heard != "" {
+		m.Lane, m.Offer = noLane, []byte(m.Heard)
 	}
 	e.Uint(m.Digest)
 	m.Signs.Encode(e)
@@ -68,7 +68,7 @@ func DecodeMessage(d *format.Decoder, _ format.Version) Message {
 	m.Signs, m.Probe, m.Echo = fitness.DecodeSigns(d), fitness.DecodeDuration(d), fitness.DecodeDuration(d)
 	m.Statements = format.DecodeList(d, (*format.Decoder).Statement)
 	m.Lane, m.Offer, m.Release = d.Lane(), d.Raw(d.Len()), d.Raw(d.Len())
-	if m.Lane == noLane && len(m.Offer) == len(m.Heard) {
+	if m.Lane == noLane && len(m.Offer) > 0 {
 		m.Lane, m.Offer, m.Heard = 0, nil, fitness.Machines(m.Offer)
 	}
 	if m.Path = format.DecodeList(d, (*format.Decoder).Node); len(m.Path) > 0 {

@@ -46,8 +46,8 @@ type conn struct {
 	visit    atomic.Int32
 	visitor  atomic.Uint64
 	servedAt atomic.Int64
-	// machine is its [fitness.MachineBit].
-	machine uint8
+	// machine is its [fitness.MachineHash].
+	machine uint32
 
 	groupState
 	transactionState
@@ -56,7 +56,7 @@ type conn struct {
 
 func (s *Server) open(accepted *transport.Conn) transport.Protocol {
 	c := &conn{Conn: accepted, id: rand.Uint64(), server: s, accepted: s.now()}
-	c.machine = fitness.MachineBit(accepted.Host())
+	c.machine = fitness.MachineHash(accepted.Host())
 	c.transactingSince = accepted.NotBefore()
 	c.client = s.clients.Open(c, accepted.NotBefore(), c.accepted)
 	c.route, c.pause = s.steering.Open(c.client), s.drain.Open(c.client)

@@ -89,7 +89,7 @@ func (r *rollCall) look(served bool, now instant) (found fitness.RollCall) {
 	if !found.Answered {
 		for host := range r.silentMachines() {
 			found.Silent++
-			found.Missed.Add(fitness.MachineBit(host))
+			found.Missed.Add(fitness.MachineHash(host))
 		}
 	}
 	return found

@@ -14,6 +14,9 @@ import (
 // rememberedClients is how many of those that have been served are known again when they ask for Metadata.
 const rememberedClients = 1 << 10
 
+// toldMachines is the most that one [Visits.Take] lists.
+const toldMachines = 1 << 8
+
 // Visits is what shows that clients reach this node, and have a use for it. ApiVersions, and
 // Metadata that names no topic, are left out: health checks send those.
 type Visits struct {
@@ -27,8 +30,8 @@ type Visits struct {
 	stirred  atomic.Bool
 	silent   atomic.Pointer[fitness.RollCall]
 	answered atomic.Bool
-	// heard has a flag for each [fitness.MachineBit].
-	heard [1 << 8]atomic.Bool
+	// heard has each [fitness.MachineHash] at a place that follows from it. Of two with one place, the later goes untold.
+	heard [toldMachines]atomic.Uint32
 
 	// The first append after each Take is timed, while timeNext is set. timed counts those that are waiting.
 	timeNext    atomic.Bool
@@ -38,12 +41,14 @@ type Visits struct {
 // Take covers the time since it was last called.
 func (v *Visits) Take() fitness.Clients {
 	raise(&v.timeNext)
-	var heard fitness.Machines
-	for bit := range v.heard {
-		if v.heard[bit].Load() && v.heard[bit].Swap(false) {
-			heard.Add(uint8(bit))
+	hashes := make([]uint32, 0, toldMachines)
+	for i := range v.heard {
+		if v.heard[i].Load() != 0 {
+			hashes = append(hashes, v.heard[i].Swap(0))
 		}
 	}
+	var heard fitness.Machines
+	heard.Add(hashes...)
 	var roll fitness.RollCall
 	if silent := v.silent.Load(); silent != nil {
 		roll = *silent
@@ -104,7 +109,9 @@ func (c *call) noteMember() {
 func (c *call) noteServed() {
 	v := c.conn.server.config.Visits
 	raise(&v.stirred)
-	raise(&v.heard[c.conn.machine])
+	if place := &v.heard[c.conn.machine%toldMachines]; place.Load() == 0 {
+		place.Store(c.conn.machine)
+	}
 	if c.conn.servedAt.Store(int64(c.Arrived())); c.conn.visit.Load() == notServed && c.conn.visit.CompareAndSwap(notServed, visiting) {
 		v.visitors.Add(1)
 		key := c.request().Client().Key
