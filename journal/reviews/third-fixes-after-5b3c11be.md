@@ -8,6 +8,16 @@ All were made by models that had written none of the code, on real processes. Th
 | clients and connectors | Eight clients on transactional, compacted and trimmed logs. Five fault runs, two with TLS and ACLs. Exactly-once Streams and MirrorMaker 2 under faults. | the rest of Connect, certificates, cuts, old releases |
 | the operator's tools | Rolls to and from 5b3c11be, restores, events of 8 to 48 MB on a node of 256 MiB, and three alerts | limits on connections, groups and the catalog. Helm and lifecycle rules were only read. |
 
+## Tests of the fixes
+
+Three more tests tried the fixes, and each found harm that those had done: duplicates after a second lost connection, sound nodes unlisted by a client's own blip, groups listed twice, and a cooperative member's stall. Those were mended.
+No tester tried the last mends, nor the refusals of small nodes, the wider zstd window, or the way around a damaged checkpoint.
+
+- The changed tests that they read were as strict, but for two. One test of resent events had been weakened, and was restored. KafkaJS's excuse in `commit-given-up` was too wide, and now needs every node to name a living coordinator.
+- The test of franz-go's last try to commit offsets does not check what committed.
+- The arguments stand for `late-after-a-commit`, `sarama-kept-alive`, `foreign-producer-id`, `franz-go-eof-behind-proxy`, and `delayed-commit` with an unseen close.
+- Fixes are left to try for `close-skips`, `kafka-python-commits-without` (refuse an empty partition if all events have keys), `moved-while-listed`, `remade-topic-skipped` and `taken-while-subscribing`.
+
 ## What the fixes cost
 
 ed801684 and a build with the first half of the fixes ran `make bench` for 15 s, three times in turn, on a separate machine of 32 cores. That build had the shared partitions, the gaps before a start, and the first roll call of clients.
@@ -35,3 +45,9 @@ We take that for the machine's host, and did not find what it was doing. `make c
 - A transactional librdkafka producer once hung for 20 s after its machine's link had failed three times. That was with the first roll call of clients, which has been replaced.
 - `group describe` and `status` count trimmed events as lag, and partitions with no commit. The metric counts neither, so its alert does not see that lag.
 - Snappy events of 15 MB took a node of 256 MiB to 251, with no other load.
+- With stalled puts and a killed owner, an append now gets its error after up to 5.7 s, and before after 4.6. With hanging gets of packs, DeleteRecords takes 5 s, and took 0.2.
+- Real cuts of 2.5 s from one node now fail some of librdkafka's watermark queries with `_DESTROY_BROKER`.
+- With the grace after a failure, retention once missed its minute by 3 s under heavy faults.
+- After a pause, DescribeLogDirs once gave 16 entries for 12 partitions.
+- A run of mixed builds had one early PRODUCER_FENCED.
+- A stop just after a waiver may put a milestone that brings the needs back.

@@ -13,6 +13,8 @@ import (
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kgo"
+	"github.com/twmb/franz-go/pkg/kmsg"
+	"github.com/twmb/franz-go/pkg/kversion"
 
 	"driftlog/internal/tools/localcluster"
 	"driftlog/test/known"
@@ -110,6 +112,22 @@ func TestAProducersTransactionOutlivesAnOwnerThatFreezesAndWakesAsAZombie(t *tes
 	})
 }
 
+// wantLivingCoordinators checks that each node names a living one for the rig's transactional id.
+func (r *rig) wantLivingCoordinators(clientID string) {
+	r.Helper()
+	for _, node := range r.cluster.Running() {
+		client, err := kgo.NewClient(kgo.SeedBrokers(node.KafkaAddr), kgo.ClientID(clientID), kgo.MaxVersions(kversion.V2_3_0()))
+		r.must(err)
+		named, err := (&kmsg.FindCoordinatorRequest{CoordinatorKey: r.name, CoordinatorType: 1}).RequestWith(r.ctx, client.SeedBrokers()[0])
+		client.Close()
+		r.must(err)
+		isNamed := func(n *localcluster.Node) bool { return n.KafkaAddr == fmt.Sprint(named.Host, ":", named.Port) }
+		if !slices.ContainsFunc(r.cluster.Running(), isNamed) {
+			r.Errorf("%s names no living coordinator: %+v", node.KafkaAddr, named)
+		}
+	}
+}
+
 // commitAndAbortAcross has the fault come just before the last commit but one.
 func commitAndAbortAcross(t *testing.T, excused func(client Client, log string) bool, fault func(*rig)) {
 	forEachClient(t, func(c Client) bool { return c.Idempotent }, func(t *testing.T, client Client) {
@@ -143,6 +161,9 @@ func commitAndAbortAcross(t *testing.T, excused func(client Client, log string) 
 			return gaveUp || len(producer.all(Ack)) == want
 		})
 		if gaveUp {
+			if client.Name == "kafkajs" { // which has tried for seconds, where the others give up at once
+				r.wantLivingCoordinators(client.Name)
+			}
 			known.Shows(t, "commit-given-up", "%s gave up on its commit, and a successor takes its id", client.Name)
 			producer.Kill()
 			successor := r.startProducer(client, settings)

@@ -13,6 +13,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"driftlog/internal/node"
+	"driftlog/test/known"
 	"driftlog/test/virtual"
 )
 
@@ -117,5 +118,20 @@ func TestASmallNodeLeavesWhenTheCatalogOutgrowsIt(t *testing.T) {
 		}
 		awaitShutOut(c, "the topics", small)
 		large.AwaitReady()
+
+		for lot := range 20 {
+			request := kmsg.NewPtrDeleteTopicsRequest()
+			for i := range 1000 {
+				request.Topics = append(request.Topics, kmsg.DeleteTopicsRequestTopic{Topic: new(fmt.Sprintf("%0240d", 1000*lot+i))})
+			}
+			if _, err := request.RequestWith(t.Context(), atLarge); err != nil {
+				t.Fatal(err)
+			}
+		}
+		if time.Sleep(30 * time.Second); !small.Ready() {
+			known.Shows(t, "shut-out-for-good", "it is not ready 30 s after all topics were deleted")
+			small.Kill()
+			small.Restart().AwaitReady()
+		}
 	})
 }
