@@ -16,6 +16,15 @@ On a new one it is taken for a new reader, and steered again. In the four slow r
 **The test** is `TestAReaderThatGotNothingWhereItWasSteeredIsServedOnANewConnection`, in virtual time.
 
 **The fix.** When a franz-go connection closes with a read still sent away, the node remembers that read by the client's address, `client.id`, rack and partition, in a table of 1,024.
-A new connection that asks for that partition 10 to 90 s after it was sent away takes the memory over, and H8's rule applies. The trial with real processes was not run again.
+A new connection that asks for that partition 10 to 90 s after it was sent away takes the memory over, and H8's rule applies.
 
 **The cost.** A second run of one consumer, from the same offset and within those times, is taken for the first. It reads across zones for up to five minutes.
+
+## The first fix missed readers of several partitions
+
+An independent test of nodes cut such readers off for 150 s. All eight readers of one partition read again after 35 to 55 s, and six that shared a name within 95 s.
+Of eight readers of eight partitions, seven of them idle, four read nothing. The others read once, after about 120 s.
+
+The node remembered only the last partition that it had sent away, and an idle one proves nothing. Now it remembers all those of that fetch, and judges each as it comes back.
+That costs an offset for each, and one partition that made no progress keeps the whole connection at its leader.
+`TestAReaderThatGotNothingWhereItWasSteeredIsServedThoughMostOfItsPartitionsAreIdle` fails without that.

@@ -47,3 +47,34 @@ func TestAReaderThatGotNothingWhereItWasSteeredIsServedOnANewConnection(t *testi
 		})
 	}
 }
+
+func TestAReaderThatGotNothingWhereItWasSteeredIsServedThoughMostOfItsPartitionsAreIdle(t *testing.T) {
+	for busy := range int32(4) {
+		for _, readThere := range []int64{0, 1} {
+			inVirtualTime(t, Config{}, func(t *testing.T, s *testServer) {
+				s.fake.change(func() {
+					s.fake.steered = map[format.Partition]bool{events(0): true, events(1): true, events(2): true, events(3): true}
+				})
+				offsets := make([]int64, 4)
+				steered := func() bool {
+					conn, req := s.dial(), fetchRequestAt(12, offsets...)
+					defer conn.Close()
+					conn.introduce("kgo", "v1.22.4")
+					req.Rack = "b"
+					return conn.fetch(req)[busy].PreferredReadReplica >= 0
+				}
+				if !steered() {
+					t.Fatal("the reader is not steered")
+				}
+				for range 2 {
+					s.fake.Append([]lane.Append{{Partition: events(busy), Batch: eventOf(100), Waiter: ignored{}}})
+				}
+				time.Sleep(40 * time.Second)
+				offsets[busy] = readThere
+				if got := steered(); got != (readThere > 0) {
+					t.Errorf("it read %d events of partition %d there, and steered is %v", readThere, busy, got)
+				}
+			})
+		}
+	}
+}

@@ -51,7 +51,7 @@ type directConn struct {
 	// These belong to the fetch, or the Metadata request, whose turn has come.
 	reading, asking routeState
 	steerFrom       instant
-	// referral is the last one, until its partition comes back.
+	// referral is the last one, until all its partitions have come back.
 	referral atomic.Pointer[referral]
 
 	widening widening

@@ -1,7 +1,7 @@
 package steer
 
 import (
-	"slices"
+	"maps"
 	"time"
 
 	"driftlog/internal/format"
@@ -28,12 +28,11 @@ func (f *FetchRoute) takesPreferredReplicas() bool {
 // isSteerable takes a rack as the client's consent.
 func (f *FetchRoute) isSteerable() bool { return f.Rack != "" && f.takesPreferredReplicas() }
 
-// A referral is a read that was sent to a preferred replica.
+// A referral is the reads of one fetch that were sent to preferred replicas. It never changes.
 type referral struct {
-	partition format.Partition
-	offset    int64
-	at        instant
-	// key is by its client, rack and partition, or 0 if that client would come back on the same connection.
+	offsets map[format.Partition]int64
+	at      instant
+	// key is by its client, rack and last partition, or 0 if that client would come back on the same connection.
 	key uint64
 }
 
@@ -82,15 +81,19 @@ func (c *directConn) preferReplicas(f *FetchRoute, reads []lane.Read, now instan
 		return nil
 	}
 	var last *lane.Read
+	var offsets map[format.Partition]int64
 	for i := range reads {
 		if broker, steered := c.Cluster.Steer(f.Rack, &reads[i]); steered {
 			*away.of(reads, i) = Redirect{Preferred: true, Replica: broker}
-			last = &reads[i]
+			if last = &reads[i]; offsets == nil {
+				offsets = map[format.Partition]int64{}
+			}
+			offsets[last.Partition] = last.Offset
 		}
 	}
 	if last != nil {
 		c.steerFrom = now + steerAgainAfter
-		c.referral.Store(&referral{last.Partition, last.Offset, now, c.referralKey(f, last.Partition)})
+		c.referral.Store(&referral{offsets, now, c.referralKey(f, last.Partition)})
 	}
 	return away
 }
@@ -101,14 +104,25 @@ func (c *directConn) noteReturn(f *FetchRoute, reads []lane.Read, now instant) {
 	if sent == nil {
 		return
 	}
-	i := slices.IndexFunc(reads, func(r lane.Read) bool { return r.Partition == sent.partition })
-	if i < 0 {
-		return
+	var stillAway map[format.Partition]int64
+	for i := range reads {
+		offset, back := sent.offsets[reads[i].Partition]
+		if !back {
+			continue
+		}
+		if stillAway == nil {
+			stillAway = maps.Clone(sent.offsets)
+		}
+		read := reads[i]
+		delete(stillAway, read.Partition)
+		if _, steered := c.Cluster.Steer(f.Rack, &read); steered && read.Offset == offset && read.Offset < read.Limit() {
+			c.steerFrom = max(c.steerFrom, now+min(RestPerAbsence*(now-sent.at), timing.MetadataAge))
+		}
 	}
-	c.referral.Store(nil)
-	read := reads[i]
-	if _, steered := c.Cluster.Steer(f.Rack, &read); steered && read.Offset == sent.offset && read.Offset < read.Limit() {
-		c.steerFrom = max(c.steerFrom, now+min(RestPerAbsence*(now-sent.at), timing.MetadataAge))
+	if len(stillAway) > 0 {
+		c.referral.Store(&referral{stillAway, sent.at, sent.key})
+	} else if stillAway != nil {
+		c.referral.Store(nil)
 	}
 }
 
