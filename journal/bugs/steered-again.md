@@ -1,6 +1,6 @@
 # A consumer is steered again to a node that it cannot reach
 
-**This bug is fixed.** It was what was left of [H8](h8-steered-for-ever.md), and broke promise 123.
+**This bug is narrowed,** and open as `steered-again`. It is what is left of [H8](h8-steered-for-ever.md), and breaks promise 123.
 
 **How it showed.** In a trial, clients were cut off from the one node of a zone. A stock franz-go consumer of one partition, which named that zone, had read nothing after 120 s.
 
@@ -28,3 +28,7 @@ Of eight readers of eight partitions, seven of them idle, four read nothing. The
 The node remembered only the last partition that it had sent away, and an idle one proves nothing. Now it remembers all those of that fetch, and judges each as it comes back.
 That costs an offset for each, and one partition that made no progress keeps the whole connection at its leader.
 `TestAReaderThatGotNothingWhereItWasSteeredIsServedThoughMostOfItsPartitionsAreIdle` fails without that.
+
+**What is left.** In the same trial all 22 readers then read again within 55 s. But five of the eight with idle partitions stalled again, and had been silent for 34 to 43 s at its end. That was not traced.
+One gap is certain, and `TestAReaderThatComesBackWithOnlySomeOfItsPartitionsIsServed` shows it: a new connection finds the memory only if its first fetch has the last partition that was sent away.
+Also, the rest that a reader has earned ends with its connection. Try those next.

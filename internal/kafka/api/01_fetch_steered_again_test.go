@@ -6,6 +6,7 @@ import (
 
 	"driftlog/internal/format"
 	"driftlog/internal/log/lane"
+	"driftlog/test/known"
 )
 
 // franz-go closes its idle connection to the leader while it waits for its zone's node.
@@ -77,4 +78,25 @@ func TestAReaderThatGotNothingWhereItWasSteeredIsServedThoughMostOfItsPartitions
 			})
 		}
 	}
+}
+
+func TestAReaderThatComesBackWithOnlySomeOfItsPartitionsIsServed(t *testing.T) {
+	inVirtualTime(t, Config{}, func(t *testing.T, s *testServer) {
+		s.fake.change(func() { s.fake.steered = map[format.Partition]bool{events(0): true, events(1): true} })
+		s.fake.Append([]lane.Append{{Partition: events(0), Batch: eventOf(100), Waiter: ignored{}}})
+		steered := func(offsets ...int64) bool {
+			conn, req := s.dial(), fetchRequestAt(12, offsets...)
+			defer conn.Close()
+			conn.introduce("kgo", "v1.22.4")
+			req.Rack = "b"
+			return conn.fetch(req)[0].PreferredReadReplica >= 0
+		}
+		if !steered(0, 0) {
+			t.Fatal("the reader is not steered")
+		}
+		time.Sleep(40 * time.Second)
+		if steered(0) {
+			known.Shows(t, "steered-again", "it came back without its last partition, and is sent there again")
+		}
+	})
 }
