@@ -281,3 +281,4 @@ T transactions, H a hang, S security, M memory, P a promise of time, and C a tes
 | [remade-topic-skipped](remade-topic-skipped.md) | Most clients skip the first events of a topic that is made again (open) |
 | [octal-flags](octal-flags.md) | `topic trim -p 010` deleted the events of partition 8 |
 | [repeated-seeks](repeated-seeks.md) | `consume -o @TIME` failed on a healthy node |
+| [delivery-excuses-after-failures](delivery-excuses-after-failures.md) | The fault runs excuse too much of a late delivery |
