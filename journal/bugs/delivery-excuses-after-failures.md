@@ -1,8 +1,8 @@
 # The fault runs excuse too much of a late delivery
 
-**This is narrowed, and the aim of 10% is not met.** [An independent review](../reviews/held-lookups.md) found that 28 to 49% of a run was excused time. Any member's wait, and any kill, excused all of a group's partitions.
+**This is open. A narrower check was built in commit d08b231c, and taken out again.** [An independent review](../reviews/held-lookups.md) found that 28 to 49% of a run was excused time. Any member's wait, and any kill, excused all of a group's partitions.
 
-**The change.** A history now has each partition's owners, and where each consumer fetched it. The checker ties each wait to its member and to [the partitions that it can have delayed](../../docs/guarantees.md#causes-of-a-late-delivery), and the time to catch up is halved.
+**The change.** A history now has each partition's owners, and where each consumer fetched it. The checker ties each wait to its member and to the partitions that it can have delayed, and the time to catch up is halved.
 
 **The measure** is the share of partition-seconds in which a stall would have been excused, whether or not there was one. Time outside the promise's conditions, 8 to 12% of a run, is printed by itself. The review's figure included most of that.
 We did not count only the time in which a partition delivered nothing. That figure would be small, and say nothing of what a run can miss.
@@ -26,4 +26,5 @@ Two histories cannot show that the fourth row never fails by chance, and [catchi
 - The table leaves out one stall that no check, old or new, explains. In a one-way cut of 3 s, a node that was named as a partition's owner refused franz-go's fetch eight times, until the cut ended. The event took 2.18 s. The cause is not traced.
 - The 3.48 s is `held-for-an-owner`. Five nodes failed at once, and a sound one held librdkafka's FindCoordinator for 3.5 s. Its fetch at that node ended with it. So a wait at the partition's own node became a tie too. Only the chosen row was measured again with that.
 
-**Tests.** `TestAWaitExplainsOnlyThePartitionsThatItsClientHadLost` and the four after it.
+**Why it was taken out.** Two histories were too few. The next `make chaos` passed it, and the next `make chaos-fresh`, with seed 643679976, did not. There a librdkafka group got events after 6.5 s, of which 3.9 s had no tie, and a franz-go group after 3.2 s, with 2.04 s left.
+The old check puts both down to listed bugs. We did not trace whether they are new stalls or missing ties. Until that is done, the narrower check would fail `make chaos` by chance. Histories still have what it needs.

@@ -40,6 +40,8 @@ We take that for the machine's host, and did not find what it was doing. `make c
 
 - Under KIP-848 with kills, Java's `poll()` twice threw "Cannot set a new position without a valid current position".
 - Two members of a classic franz-go group once held a partition for 50 ms.
+- Three stalls of readers, which [a narrower check](../bugs/delivery-excuses-after-failures.md) does not explain. That page also has `held-for-an-owner` at 3.5 s.
+- Nodes never list `--bootstrap` to librdkafka, though docs/failover.md and `replaced-in-silence` suggest that it helps.
 - A late InitProducerId may fence a live producer.
 - Java splits batches without end if an oversized event shares one with a tiny event. At a modest rate, Kafka did not stall and Driftlog did.
 - A transactional librdkafka producer once hung for 20 s after its machine's link had failed three times. That was with the first roll call of clients, which has been replaced.

@@ -138,9 +138,7 @@ func (c *checker) takeNews(e history.Entry) {
 	case history.Waited:
 		c.deliveries.waits = append(c.deliveries.waits, e)
 	case history.KeptWaiting:
-		c.deliveries.keptWaiting[e.Client] = append(c.deliveries.keptWaiting[e.Client], e)
-	case history.Owned, history.Turned, history.FetchRefused:
-		c.deliveries.followPartition(e)
+		c.deliveries.keptWaiting = append(c.deliveries.keptWaiting, e)
 	case history.Dropped, history.Stranded:
 		c.dropped(e)
 		c.deliveries.followSession(e)

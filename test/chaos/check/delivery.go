@@ -19,14 +19,8 @@ type deliveries struct {
 	groupOf map[string]string // by client
 	// lives runs from each node's first sample as ready to its last of any kind.
 	lives map[string]span
-	// waits are the consumers' long fetches.
-	waits []history.Entry
-	// These are by client: its long requests of any kind, and what holdsOf has made of them.
-	keptWaiting map[string][]history.Entry
-	holds       map[string][]hold
-	readings    map[readingKey]*reading
-	// owners has a stint for each leader epoch of a partition.
-	owners map[int32]succession
+	// waits are the consumers' long fetches, and keptWaiting their long requests of any kind.
+	waits, keptWaiting []history.Entry
 	// newOwnersAt has each takeover and move.
 	newOwnersAt []time.Duration
 	// These are by group: when a member lost its session, and each time from such a loss to the next assignment.
@@ -35,10 +29,7 @@ type deliveries struct {
 }
 
 func newDeliveries() deliveries {
-	return deliveries{
-		groupOf: map[string]string{}, lives: map[string]span{}, lostAt: map[string]time.Duration{}, rejoins: map[string][]span{},
-		keptWaiting: map[string][]history.Entry{}, holds: map[string][]hold{}, readings: map[readingKey]*reading{}, owners: map[int32]succession{},
-	}
+	return deliveries{groupOf: map[string]string{}, lives: map[string]span{}, lostAt: map[string]time.Duration{}, rejoins: map[string][]span{}}
 }
 
 func (d *deliveries) sampled(e history.Entry) {
@@ -50,20 +41,21 @@ func (d *deliveries) sampled(e history.Entry) {
 }
 
 func (c *checker) checkDeliveries() {
-	frozenOut, loaded := c.waitsOnFrozenNodes(), span{c.loadedAt, c.lastAck()}
+	frozenOut, explanations := c.waitsOnFrozenNodes(), map[string][]explanation{}
+	for group := range c.drained {
+		explanations[group] = c.explanationsFor(group)
+	}
 	for _, key := range slices.SortedFunc(maps.Keys(c.groups), func(a, b groupKey) int {
 		return cmp.Or(cmp.Compare(a.group, b.group), cmp.Compare(a.partition, b.partition))
 	}) {
 		if !strings.HasPrefix(key.group, history.SteadyPrefix) || !c.drained[key.group] {
 			continue // the audit also asks about groups that the run did not have
 		}
-		explanations := c.explanationsFor(key)
-		c.report.Excused.add(loaded, merged(c.conditions.unpromised(), frozenOut[key]), explanations)
 		p := c.partition(history.Entry{Topic: history.Main, Partition: key.partition})
 		for offset, cell := range p.cells {
 			if sent := c.event(cell.event); sent != nil && sent.ackedAt > c.loadedAt {
 				took := span{sent.ackedAt, min(c.groups[key].delivered.passed(int64(offset)), c.report.Duration)}
-				c.checkDelivery(key, offset, took, frozenOut[key], explanations)
+				c.checkDelivery(key, offset, took, frozenOut[key], explanations[key.group])
 			}
 		}
 	}
@@ -90,7 +82,6 @@ func (c *checker) checkDelivery(key groupKey, offset int, took span, frozenOut [
 	}
 	about := history.Entry{At: took.to, Client: "group " + key.group}
 	bug, unexplained := c.lateBy(took, explanations)
-	c.report.Excused.MostLeft = max(c.report.Excused.MostLeft, explanations[len(explanations)-1].leave(took))
 	if bug == "" {
 		about.Text = fmt.Sprintf("No known cause explains %v of that.", unexplained.Round(time.Millisecond))
 	}

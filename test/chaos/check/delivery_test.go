@@ -3,18 +3,14 @@ package check
 import (
 	"net/http"
 	"slices"
-	"strings"
 	"testing"
 
 	"driftlog/test/chaos/history"
 )
 
 // deliversLate has the steady group get b and c nearly 3 s after their acks, while n3 has long been running.
-// Its member fetches them from n1, which is killed, and then from n3.
 func (h story) deliversLate() {
 	h["read b c"].At = s(4.95)
-	h["fetches"] = &history.Entry{Kind: history.Turned, At: s(0.15), Client: "member", Node: "n1"}
-	h["turns"] = &history.Entry{Kind: history.Turned, At: s(4.45), Client: "member", Node: "n3"}
 	h.add(history.Entry{Kind: history.Sampled, At: s(-5), Node: "n3", Code: http.StatusOK})
 	h.add(history.Entry{Kind: history.Sampled, At: s(15), Node: "n3", Code: http.StatusOK})
 }
@@ -186,79 +182,5 @@ func TestAKillExplainsOnlyTheTimeOfATakeover(t *testing.T) {
 		if named := report.Promises[DeliveredInTime].Breaches[lateAfterAKill] != nil; named != c.expected || failsFor(report, DeliveredInTime) == c.expected {
 			t.Errorf("%s, and yet:\n%s", name, text(report))
 		}
-	}
-}
-
-func TestAWaitExplainsOnlyThePartitionsThatItsClientHadLost(t *testing.T) {
-	refusal := func(at float64, partition int32) history.Entry {
-		return history.Entry{Kind: history.FetchRefused, At: s(at), Client: "member", Node: "n3", Partitions: []int32{partition}}
-	}
-	for name, c := range map[string]struct {
-		meanwhile history.Entry
-		expected  bool
-	}{
-		"the partition was refused":         {refusal(2.4, 0), true},
-		"it had a new owner":                {history.Entry{Kind: history.Owned, At: s(2.4), Node: "n2"}, true},
-		"it was then fetched elsewhere":     {history.Entry{Kind: history.Turned, At: s(4.6), Client: "member", Node: "n2"}, true},
-		"its own node held a lookup":        {history.Entry{Kind: history.KeptWaiting, Asked: s(2.4), At: s(4.9), Client: "member", Node: "n3", Text: "FindCoordinator"}, true},
-		"it was refused long before":        {refusal(0.5, 0), false},
-		"another partition was refused":     {refusal(2.4, 1), false},
-		"another partition had a new owner": {history.Entry{Kind: history.Owned, At: s(2.4), Node: "n2", Partition: 1}, false},
-		"another client fetched elsewhere":  {history.Entry{Kind: history.Turned, At: s(4.6), Client: "stranger", Node: "n2"}, false},
-	} {
-		h := soundStory()
-		h.deliversLate()
-		h.changesOwnersAt(9)
-		h["fetches"].Node = "n3"
-		delete(h, "turns")
-		h.add(append(slices.Clone(asksAFrozenNode), c.meanwhile)...)
-		if report := h.judge(t); failsFor(report, DeliveredInTime) == c.expected {
-			t.Errorf("%s, and yet:\n%s", name, text(report))
-		}
-	}
-}
-
-func TestOneMembersWaitExplainsNothingOfAnothersPartition(t *testing.T) {
-	h := soundStory()
-	h.deliversLate()
-	meanwhile := slices.Clone(asksAFrozenNode)
-	h["read 8"].Client, meanwhile[1].Client = "fellow", "fellow"
-	h.add(meanwhile...)
-	if report := h.judge(t); !failsFor(report, DeliveredInTime) {
-		t.Errorf("only another member waited, and yet:\n%s", text(report))
-	}
-}
-
-func TestAKillExplainsOnlyThePartitionsThatTheNodeOwnedOrServed(t *testing.T) {
-	for owner, expected := range map[string]bool{"n1": true, "n2": false} {
-		h := soundStory()
-		h.deliversLate()
-		h["read b c"].At, h["kill"].Text, h["fetches"].Node = s(4.5), history.Killed, "n2"
-		h.add(history.Entry{Kind: history.Owned, At: s(0.15), Node: owner})
-		if report := h.judge(t); failsFor(report, DeliveredInTime) == expected {
-			t.Errorf("n1 was killed and %s was the owner, and yet:\n%s", owner, text(report))
-		}
-	}
-}
-
-func TestTheExcusedShareCountsEachPromisedSecondOnce(t *testing.T) {
-	var x Excused
-	run, outage := span{0, s(110)}, setbacks{{0, s(10)}}
-	x.add(run, outage, []explanation{{lateDelivery, setbacks{{0, s(30)}}}, {heldForAnOwner, setbacks{{0, s(35)}, {s(105), s(200)}}}})
-	x.add(run, outage, nil)
-	var printed strings.Builder
-	x.write(&printed)
-	for _, want := range []string{"220 partition-seconds, of which 9.1%", "excuse 15.0% of the rest: late-delivery 10.0%", "held-for-an-owner 5.0%"} {
-		if !strings.Contains(printed.String(), want) {
-			t.Errorf("%q is not in:\n%s", want, &printed)
-		}
-	}
-}
-
-func TestATimeCountsAsExcusedThoughNoEventWasLate(t *testing.T) {
-	h := soundStory()
-	h.add(append(slices.Clone(asksAFrozenNode), history.Entry{Kind: history.Turned, At: s(0.15), Client: "member", Node: "n4"})...)
-	if report := h.judge(t); report.Excused.ByBug[lateDelivery] != s(3) || !strings.Contains(text(report), "open bugs excuse") {
-		t.Errorf("one partition had a wait of 2 s, and yet %v:\n%s", report.Excused, text(report))
 	}
 }

@@ -35,9 +35,6 @@ type groupPartition struct {
 	received int64
 	// delivered says when it first got that far.
 	delivered highWater
-	// members are those that read it, the last of them at readAt.
-	members succession
-	readAt  time.Duration
 	// starts has the offsets that OffsetFetch has answered, and when it last did.
 	starts   map[int64]time.Duration
 	byOffset map[int64][]*commit
@@ -179,7 +176,6 @@ func (c *checker) follow(e history.Entry) {
 		c.expect(AtLeastOnce, e.Offset <= g.received, e.At, "group %s skipped %v@%d up to %d", e.Group, p, g.received, e.Offset)
 		g.received = max(g.received, end)
 		g.delivered.raise(e.At, end)
-		g.readBy(e.Client, e.At)
 		c.deliveries.groupOf[e.Client] = e.Group
 	}
 }

@@ -1,6 +1,7 @@
 package check
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 	"time"
@@ -9,10 +10,10 @@ import (
 )
 
 // This file tells the late deliveries that open bugs explain from all others. A setback is a time in which
-// the history shows one of their causes at work on a group's partition. A delivery is expected if it was on time but for those.
+// the history shows one of their causes at work on a group. A delivery is expected if it was on time but for those.
 
 const (
-	// maxCatchUp limits how long a setback outlasts its cause. Up to that, it does so by half as long as the cause lasted,
+	// maxCatchUp limits how long a setback outlasts its cause. Up to that, it does so by as long as the cause lasted,
 	// since both a consumer's backlog and its wait before the next attempt grow with that time.
 	maxCatchUp = 10 * time.Second
 	// yieldBound is how long a node that is slow, cut off or dead may keep its work.
@@ -23,33 +24,46 @@ const (
 	vacancy = 750 * time.Millisecond
 )
 
-// deliveryBugs are in the order in which they are tried as explanations.
-var deliveryBugs = []string{lateDelivery, behindAHeartbeat, heldForAnOwner, lateAfterAKill}
+// setbacks are in order, and do not overlap.
+type setbacks []span
 
-// An explanation is a bug, and the setbacks that a group's partition has by it and by those before it in deliveryBugs.
+// leave is how much of a span is outside all of them.
+func (s setbacks) leave(of span) time.Duration {
+	left := of.to - of.from
+	for _, setback := range s {
+		left -= max(0, min(setback.to, of.to)-max(setback.from, of.from))
+	}
+	return left
+}
+
+func merged(spans []span) (apart setbacks) {
+	slices.SortFunc(spans, func(a, b span) int { return cmp.Compare(a.from, b.from) })
+	for _, next := range spans {
+		if last := len(apart) - 1; last >= 0 && next.from <= apart[last].to {
+			apart[last].to = max(apart[last].to, next.to)
+		} else {
+			apart = append(apart, next)
+		}
+	}
+	return apart
+}
+
+// An explanation is a bug, and the setbacks that a group has by it and by those before it in a list.
 type explanation struct {
 	bug string
 	setbacks
 }
 
-func (c *checker) explanationsFor(key groupKey) (explanations []explanation) {
-	causes := map[string][]span{lateDelivery: slices.Concat(c.conditions.unreadableStore(), c.deliveries.rejoins[key.group])}
-	for _, member := range c.groups[key].members {
-		for bug, spans := range c.causesFor(readingKey{member.name, key.partition}) {
-			for _, cause := range spans {
-				causes[bug] = append(causes[bug], cause.within(member.span))
-			}
-		}
+func (c *checker) explanationsFor(group string) []explanation {
+	causes := slices.Concat(c.waitsOnFaultyNodes(group), c.conditions.setbacksOfAll(), c.deliveries.rejoins[group])
+	heartbeats := c.heldHeartbeats(group)
+	held := withCatchUp(causes, heartbeats, c.heldLookups(group))
+	return []explanation{
+		{lateDelivery, withCatchUp(causes)},
+		{behindAHeartbeat, withCatchUp(causes, heartbeats)},
+		{heldForAnOwner, held},
+		{lateAfterAKill, merged(slices.Concat(held, c.conditions.afterKills()))},
 	}
-	var soFar, all setbacks
-	for _, bug := range deliveryBugs {
-		if bug != lateAfterAKill { // which gets no time to catch up
-			soFar = merged(soFar, causes[bug])
-		}
-		all = merged(withCatchUp(soFar), causes[bug])
-		explanations = append(explanations, explanation{bug, all})
-	}
-	return explanations
 }
 
 // lateBy names the first bug but for which a delivery would have been on time. If there is none, it says how much time is unexplained.
@@ -62,133 +76,78 @@ func (c *checker) lateBy(took span, explanations []explanation) (bug string, une
 	return "", unexplained
 }
 
-func withCatchUp(causes setbacks) (longer []span) {
-	for _, cause := range causes {
-		longer = append(longer, span{cause.from, cause.to + min(cause.length()/2, maxCatchUp)})
+func withCatchUp(spans ...[]span) setbacks {
+	causes := merged(slices.Concat(spans...))
+	for i, cause := range causes {
+		causes[i].to += min(cause.to-cause.from, maxCatchUp)
 	}
-	return longer
+	return merged(causes)
 }
 
-// A hold is a time for which a bug kept a consumer waiting for a node.
-type hold struct {
-	span
-	bug string
-	// delaysSearch says that the consumer may have needed the answer to find any partition that it had lost.
-	delaysSearch bool
-}
-
-// causesFor has, by bug, the times for which one consumer's reading of one partition was held up.
-func (c *checker) causesFor(key readingKey) map[string][]span {
-	holds, sources := c.holdsOf(key.client), c.deliveries.reading(key.client, key.partition).sources
-	var searches []span
-	for _, h := range holds {
-		if h.delaysSearch {
-			searches = append(searches, h.span)
-		}
-	}
-	runs, unserved := bridged(retryPause, searches), c.conditions.unserved(sources)
-	causes := map[string][]span{lateAfterAKill: c.conditions.afterKillsOf(slices.Concat(sources, c.deliveries.owners[key.partition]))}
-	for _, h := range holds {
-		if h.delaysSearch && (slices.ContainsFunc(unserved, h.overlaps) || c.seeks(key, h.span, runs.around(h.span))) {
-			causes[h.bug] = append(causes[h.bug], h.span)
+// waitsOnFaultyNodes has the times for which any request of a group's members was at a node that a fault made silent or slow, or cut off from the store.
+func (c *checker) waitsOnFaultyNodes(group string) (waits []span) {
+	for _, e := range c.deliveries.keptWaiting {
+		if c.deliveries.groupOf[e.Client] != group {
 			continue
 		}
-		for _, without := range unserved {
-			if without.overlaps(h.span) {
-				causes[h.bug] = append(causes[h.bug], h.within(without))
+		for _, f := range c.conditions.faults {
+			if (f.hidesANode() || f.hidesReaders || f.effect == history.Storeless) && f.node == e.Node && f.outer.overlaps(span{e.Asked, e.At}) {
+				waits = append(waits, span{max(e.Asked, f.outer.from), min(e.At, f.outer.to)})
 			}
 		}
 	}
-	return causes
+	return waits
 }
 
-func (c *checker) holdsOf(client string) []hold {
-	holds, known := c.deliveries.holds[client]
-	if !known {
-		holds = c.conditions.unseenWaits()
-		for _, e := range c.deliveries.keptWaiting[client] {
-			holds = append(holds, c.conditions.atFaultyNode(e)...)
-			holds = append(holds, c.conditions.heldHeartbeat(e)...)
-			holds = append(holds, c.deliveries.heldLookup(e)...)
+// heldHeartbeats has the times for which a fault held up a franz-go member's request to its coordinator.
+// Other libraries keep a connection for those alone.
+func (c *checker) heldHeartbeats(group string) (waits []span) {
+	for _, e := range c.deliveries.keptWaiting {
+		wait := span{e.Asked, e.At}
+		stopsWrites := func(f *fault) bool {
+			gotOver := (f.effect == history.Down || f.effect == history.Frozen) && e.Asked-f.inner.from > yieldBound
+			return !gotOver
 		}
-		c.deliveries.holds[client] = holds
-	}
-	return holds
-}
-
-func (f *fault) holdsUpReaders() bool {
-	return f.hidesANode() || f.hidesReaders || f.effect == history.Storeless
-}
-
-func isToCoordinator(e history.Entry) bool {
-	return slices.Contains([]string{"Heartbeat", "ConsumerGroupHeartbeat", "OffsetCommit"}, e.Text)
-}
-
-// sharesConnection is true of franz-go. Other libraries keep a connection for their coordinator alone.
-func sharesConnection(e history.Entry) bool {
-	return strings.HasPrefix(e.Client, history.OwnClientPrefix)
-}
-
-// atFaultyNode has the parts of a wait in which a fault made its node silent or slow, or cut it off from the store.
-func (c *conditions) atFaultyNode(e history.Entry) (holds []hold) {
-	wait := span{e.Asked, e.At}
-	delaysSearch := e.Text != "Fetch" && (!isToCoordinator(e) || sharesConnection(e))
-	for _, f := range c.faults {
-		if f.holdsUpReaders() && f.node == e.Node && f.outer.overlaps(wait) {
-			holds = append(holds, hold{wait.within(f.outer), lateDelivery, delaysSearch})
+		if c.deliveries.groupOf[e.Client] == group && strings.HasPrefix(e.Client, history.OwnClientPrefix) &&
+			slices.Contains([]string{"Heartbeat", "ConsumerGroupHeartbeat", "OffsetCommit"}, e.Text) &&
+			c.conditions.any(span{wait.from - recovery, wait.to}, stopsWrites) {
+			waits = append(waits, wait)
 		}
 	}
-	return holds
+	return waits
 }
 
-// unseenWaits has the start of each fault in a node's path to its clients. Such a fault can hide from the tap the requests that it holds up.
-func (c *conditions) unseenWaits() (holds []hold) {
-	for _, f := range c.faults {
-		if f.effect == history.ClientCut || f.effect == history.Isolated || f.effect == history.Slow {
-			holds = append(holds, hold{span{f.outer.from, min(f.outer.to, f.inner.from+yieldBound)}, lateDelivery, true})
+// heldLookups has the times for which a member waited to learn where or what to read, while a lane or a partition changed hands.
+func (c *checker) heldLookups(group string) (waits []span) {
+	for _, e := range c.deliveries.keptWaiting {
+		near := func(at time.Duration) bool { return e.Asked-maxHold <= at && at <= e.At+recovery }
+		if c.deliveries.groupOf[e.Client] == group && slices.ContainsFunc(c.deliveries.newOwnersAt, near) &&
+			slices.Contains([]string{"Metadata", "FindCoordinator", "OffsetForLeaderEpoch"}, e.Text) {
+			waits = append(waits, span{e.Asked, min(e.At, e.Asked+maxHold)})
 		}
 	}
-	return holds
+	return waits
 }
 
-// heldHeartbeat has a wait in which a fault held up a franz-go member's request to its coordinator.
-func (c *conditions) heldHeartbeat(e history.Entry) []hold {
-	stopsWrites := func(f *fault) bool {
-		gotOver := (f.effect == history.Down || f.effect == history.Frozen) && e.Asked-f.inner.from > yieldBound
-		return !gotOver
-	}
-	if !sharesConnection(e) || !isToCoordinator(e) || !c.any(span{e.Asked - recovery, e.At}, stopsWrites) {
-		return nil
-	}
-	return []hold{{span: span{e.Asked, e.At}, bug: behindAHeartbeat, delaysSearch: true}}
-}
-
-// heldLookup has the start of a wait to learn where or what to read, while a lane or a partition changed hands.
-// That may be any lane, since one answer is about them all.
-func (d *deliveries) heldLookup(e history.Entry) []hold {
-	near := span{e.Asked - maxHold, e.At + recovery}
-	if !slices.Contains([]string{"Metadata", "FindCoordinator", "OffsetForLeaderEpoch"}, e.Text) || !slices.ContainsFunc(d.newOwnersAt, near.has) {
-		return nil
-	}
-	return []hold{{span: span{e.Asked, min(e.At, e.Asked+maxHold)}, bug: heldForAnOwner, delaysSearch: true}}
-}
-
-// afterKillsOf has the vacancy that follows each kill of a node in its stint.
-func (c *conditions) afterKillsOf(stints []stint) (spans []span) {
+// afterKills has the vacancy that follows each. It gets no time to catch up.
+func (c *conditions) afterKills() (spans setbacks) {
 	for _, f := range c.faults {
-		after := span{f.outer.from, f.outer.from + vacancy}
-		if f.effect == history.Down && f.killed && slices.ContainsFunc(stints, func(s stint) bool { return f.strikes(s.name) && s.overlaps(after) }) {
-			spans = append(spans, after)
+		if f.effect == history.Down && f.killed {
+			spans = append(spans, span{f.outer.from, f.outer.from + vacancy})
 		}
 	}
-	return spans
+	return merged(spans)
 }
 
-// unreadableStore has the times when no node could count on reading the store. No delivery is promised then.
-func (c *conditions) unreadableStore() (spans []span) {
+// setbacksOfAll has the times when no node could count on reading the store, and the start of each fault
+// in a node's path to its clients. Such a fault can hide from the tap the requests that it holds up.
+func (c *conditions) setbacksOfAll() (spans []span) {
 	for _, f := range c.faults {
-		if f.spoilsWholeStore() && !f.readsWell {
+		switch {
+		case f.spoilsWholeStore() && !f.readsWell:
 			spans = append(spans, f.outer)
+		case f.effect == history.ClientCut, f.effect == history.Isolated, f.effect == history.Slow:
+			spans = append(spans, span{f.outer.from, min(f.outer.to, f.inner.from+yieldBound)})
 		}
 	}
 	return spans

@@ -72,6 +72,8 @@ func TestOnlyASyncThatHasOutlastedItsSessionBehindADeadMemberMayBeGivenUp(t *tes
 		"its session had not passed":       func(r *run) { r.first.At = s(113.1) },
 		"the member had died long before":  func(r *run) { r.dead.death.At = s(111) },
 		"the dead member had gone":         func(r *run) { r.dead.readAt = s(127) },
+		"that node was killed":             func(r *run) { r.stop.killed = true },
+		"it was never retried":             func(r *run) { r.first.Node, r.last.Client = "n5", "other" },
 		"another node was stopped":         func(r *run) { r.stop.node = "n1" },
 		"that node was stopped long ago":   func(r *run) { r.stop.outer.from = s(125) },
 		"the group did not settle in time": func(r *run) { r.next.At = s(137) },

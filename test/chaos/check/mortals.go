@@ -119,11 +119,11 @@ func (m *mortals) syncedTooLong(c *checker, drop history.Entry) (bug string) {
 		return slices.DeleteFunc(slices.Clone(c.lookups.syncs), func(e history.Entry) bool { return e.Client != drop.Client || !during.covers(span{e.At, e.At}) })
 	}
 	tries := syncsIn(span{died, drop.At})
-	if len(tries) == 0 || tries[0].At-died > franzTimeout || drop.At-tries[0].At < session || drop.At-died > session+expelBound {
+	if len(tries) < 2 || tries[0].At-died > franzTimeout || drop.At-tries[0].At < session || drop.At-died > session+expelBound {
 		return ""
 	}
 	stopping := slices.ContainsFunc(c.conditions.faults, func(f *fault) bool {
-		return f.effect == history.Down && f.node == tries[len(tries)-1].Node && f.outer.from <= drop.At && drop.At-f.outer.from < stopBound
+		return f.effect == history.Down && !f.killed && f.node == tries[len(tries)-1].Node && f.outer.from <= drop.At && drop.At-f.outer.from < stopBound
 	})
 	if !stopping || len(syncsIn(span{drop.At, died + session + expelBound})) == 0 {
 		return ""
