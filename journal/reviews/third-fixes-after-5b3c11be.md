@@ -55,3 +55,13 @@ We take that for the machine's host, and did not find what it was doing. `make c
 - A stop just after a waiver may put a milestone that brings the needs back.
 - A stock consumer in no group stays at the old addresses once all nodes are replaced, so `chaos-all-features` still sets a client's timer. [Its entry and test](../set-aside/stays-at-old-addresses.patch) are unfinished.
 - [A fix](../set-aside/late-reads.patch) for `late-reads-on-idle-cores` cut its worst case from 2.01 s to 1.65 s in virtual time. The simulator has not run it.
+
+## A last reading
+
+An independent reading of the fixes that no tester had run found these. None was shown on real processes.
+
+- **Since d34dc813, a member may serve deleted events for a moment.** After a pause, an owner's echoes have `unknownAge`, and `Replica.outdatedBy` trusts them all the same. That also lifts `read.MaxAge`.
+  It takes an owner and a member that are frozen together while a successor takes a DeleteRecords. A mend would ignore such echoes, and use an echo only in `mayLackDeletions`.
+- The tests of small nodes are looser than the expected failures that they replaced. They allow two shares of the catalog and 2.5 rooms of groups, where those allowed one. None checks that a node which is cut off loads no lane.
+  Rows 36, 109, 167 and 187 of docs/promises.md are out of date.
+- Replicas that leap, and `ReadBare`, still fail on a damaged checkpoint. A sweep can keep that one and delete the sound one.
