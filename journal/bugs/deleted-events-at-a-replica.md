@@ -33,3 +33,17 @@ A node that starts during such an outage, has the store, and reaches none of the
 
 **The fix.** A put that is undecided has acknowledged no deletion. So a member goes by its owner's last echo, on the owner's own condition: it is in touch with all its peers, and has heard of no later epoch.
 Such members now serve for as long into an outage as their owner does. The test is `TestMembersGoOnServingEventsAsTheStoreBecomesSlow`.
+
+## An echo that vouched for nothing
+
+**Found by** an independent reading of that fix, which brought it.
+
+**The cause.** An owner that has woken, and is not confirmed yet, echoes with `UnknownAge`. The member took that echo as it took any other. It also let echoes satisfy a read's `MaxAge`, which an owner does not do for itself.
+So a member that was frozen together with its owner could serve events that a successor had deleted, until it heard of the successor or missed it.
+
+**How it showed.** Only in a unit test. We froze both as real processes, cut them from the successor, and woke them with the store prompt, slow, paused or hanging for that lane. The member served nothing in any of these.
+With the store paused, its first fetch was held for 2 s, and was then refused. We did not trace the others.
+
+**The fix.** Such an echo counts for nothing, and no echo counts for `MaxAge`. The test is `TestAnEchoStandsInForTheStoreOnlyIfItsOwnerIsSureOfItsLaneAndTheReadHasNoMaxAge`.
+
+**The cost.** A member that wakes on a slow store waits for the store's answer before it serves, as its owner does.

@@ -18,9 +18,8 @@ import (
 // This file stands in for the shells of package feed.
 
 const (
-	// feedSilence and unknownAge are the real shells'.
+	// feedSilence is the real shells'.
 	feedSilence = 5 * time.Second
-	unknownAge  = time.Hour
 	zones       = 3
 )
 
@@ -102,7 +101,7 @@ func (s *stream) asked(ask feed.Ask) {
 	// A node that wakes vouches for nothing until its lane is confirmed, which this one never can be.
 	// An owner that has kept its lane is spared that trip to the store, so it vouches whenever a node might.
 	if s.owner.wokeSuperseded() {
-		undecided = unknownAge
+		undecided = feed.UnknownAge
 	}
 	if s.Asked(ask, undecided) {
 		s.owner.step(func(o *lane.Owner) {

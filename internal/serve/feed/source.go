@@ -23,8 +23,6 @@ import (
 const (
 	// bufferBytes is a few TLS records.
 	bufferBytes = 64 << 10
-	// unknownAge is what an echo says is undecided if it is to vouch for nothing.
-	unknownAge = time.Hour
 	// stallDoubt is how long a stall that was no pause counts for. By then a lane's own put or probe has been decided, or is too old to vouch for anything.
 	stallDoubt = 2 * time.Second
 )
@@ -160,7 +158,7 @@ func (s *Source) take(l *laneio.Lane, o *outlet, ask Ask) {
 	}
 	// A successor may have written any amount during a pause or a stall, and a member would deny all that.
 	if !l.ConfirmedSince(since) {
-		if undecided = unknownAge; o.doubting.CompareAndSwap(false, true) {
+		if undecided = UnknownAge; o.doubting.CompareAndSwap(false, true) {
 			l.ConfirmLane(func(error) { o.doubting.Store(false) })
 		}
 	}

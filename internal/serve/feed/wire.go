@@ -59,6 +59,9 @@ type Message struct {
 	Head, Body []byte
 }
 
+// UnknownAge is what an echo says is undecided if it is to vouch for nothing, since its sender may have lost the lane during a pause.
+const UnknownAge = time.Hour
+
 // Undecided is for how long the sender of an echo had been waiting for the store. An echo that does not say means 0.
 func (m *Message) Undecided() time.Duration {
 	millis, _ := binary.Uvarint(m.Head)

@@ -26,6 +26,8 @@ type feeding struct {
 	epoch format.Epoch
 	// echoed is the last ping that came back, and unanswered about the first that has not, or lane.Never.
 	echoed, unanswered time.Duration
+	// assured is the last ping that came back from an owner with no doubt that the lane was its own.
+	assured time.Duration
 	// heard is when anything last came, and asOf what its last echo vouched for.
 	heard, asOf time.Duration
 }
@@ -81,7 +83,7 @@ func (r *Replica) Take(m *feed.Message) (err error) {
 		case r.feed.epoch == format.NoEpoch:
 			err = format.Damaged("a feed that begins with no image")
 		case r.feed.epoch < r.log.Next().Epoch:
-			err, r.feed.echoed = errZombie, timing.LongAgo
+			err, r.feed.echoed, r.feed.assured = errZombie, timing.LongAgo, timing.LongAgo
 		default:
 			r.hear(now, m, latency)
 		}
@@ -101,6 +103,9 @@ func (r *Replica) hear(now time.Duration, m *feed.Message, storeLatency time.Dur
 	case feed.Echo:
 		r.feed.echoed = max(r.feed.echoed, time.Duration(m.Number))
 		r.feed.unanswered = r.feed.echoed + links.PingInterval
+		if m.Undecided() < feed.UnknownAge {
+			r.feed.assured = r.feed.echoed
+		}
 		// An undecided put may have landed at once, and been read from the store. To look for it is of use only once it has taken longer than a look would.
 		r.had(r.feed.echoed - m.Undecided())
 		r.feed.asOf = r.feed.echoed - max(0, m.Undecided()-storeLatency)
@@ -112,7 +117,8 @@ func (r *Replica) hear(now time.Duration, m *feed.Message, storeLatency time.Dur
 		r.confirmed = max(r.confirmed, m.Number)
 	case feed.Lost:
 		r.recentAt = max(r.recentAt, r.asOf)
-		r.provedAt, r.asOf, r.feed.asOf, r.feed.echoed = timing.LongAgo, timing.LongAgo, timing.LongAgo, timing.LongAgo
+		r.provedAt, r.asOf, r.feed.asOf = timing.LongAgo, timing.LongAgo, timing.LongAgo
+		r.feed.echoed, r.feed.assured = timing.LongAgo, timing.LongAgo
 	}
 }
 

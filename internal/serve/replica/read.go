@@ -72,7 +72,7 @@ func (s *Set) Read(id format.LaneID, reads []lane.Read, maxBytes int, atLeastOne
 
 // mayLackDeletions reports whether the log may have events that were deleted more than DeletionAge ago.
 func (r *Replica) mayLackDeletions(now time.Duration, view *routing.View) bool {
-	return r.outdatedBy(now) > DeletionAge && !r.isOwnAndLast(view)
+	return r.outdatedBy(now) > DeletionAge && !r.hasOwnersWord(now, view) && !r.isOwnAndLast(view)
 }
 
 // withholdOutdated takes back the events of a log that is unsure of what has been deleted, or older than the read allows, and returns their size.

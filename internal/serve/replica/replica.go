@@ -93,7 +93,7 @@ func (r *Replica) forget() {
 	r.reachedEnd.Store(false)
 	r.ownEpoch.Store(nil)
 	r.provedAt, r.asOf, r.recentAt, r.confirmed = timing.LongAgo, timing.LongAgo, timing.LongAgo, 0
-	r.feed = feeding{since: timing.LongAgo, epoch: format.NoEpoch, echoed: timing.LongAgo, heard: timing.LongAgo, asOf: timing.LongAgo, unanswered: lane.Never}
+	r.feed = feeding{since: timing.LongAgo, epoch: format.NoEpoch, echoed: timing.LongAgo, assured: timing.LongAgo, heard: timing.LongAgo, asOf: timing.LongAgo, unanswered: lane.Never}
 }
 
 // failed takes an error of either source.
@@ -123,16 +123,18 @@ func HearsOfTakeovers(view *routing.View) bool {
 }
 
 // outdatedBy is for how long events may have been deleted that the log still has. It must be taken before the log is read.
-// An owner's late puts have deleted nothing yet, so its echo will do, unless another node could have taken the lane without a word.
 func (r *Replica) outdatedBy(now time.Duration) time.Duration {
-	view := r.set.shell.View()
 	r.mu.RLock()
 	defer r.mu.RUnlock()
-	age := now - max(r.asOf, r.recentAt)
-	if age > DeletionAge && r.feed.epoch >= view.Lane(r.Lane).Epoch && HearsOfTakeovers(view) {
-		return min(age, now-r.feed.echoed)
-	}
-	return age
+	return now - max(r.asOf, r.recentAt)
+}
+
+// hasOwnersWord reports whether the lane's last owner has lately said that the log has all that it has committed.
+// Its late puts have deleted nothing yet, so that will do, unless another node could have taken the lane without a word.
+func (r *Replica) hasOwnersWord(now time.Duration, view *routing.View) bool {
+	r.mu.RLock()
+	defer r.mu.RUnlock()
+	return now-r.feed.assured <= DeletionAge && r.feed.epoch >= view.Lane(r.Lane).Epoch && HearsOfTakeovers(view)
 }
 
 // isOwnAndLast reports whether the log ends with this node's own epoch, and nobody has had the lane since.

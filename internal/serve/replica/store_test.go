@@ -430,3 +430,34 @@ func TestAReplicaGivesNoEventsWhileItIsOlderThanTheReadAllows(t *testing.T) {
 	s.must(s.take(feed.Message{Kind: feed.Lost}))
 	want(time.Second, true)
 }
+
+func TestAnEchoStandsInForTheStoreOnlyIfItsOwnerIsSureOfItsLaneAndTheReadHasNoMaxAge(t *testing.T) {
+	for _, c := range []struct {
+		undecided, maxAge time.Duration
+		served            bool
+	}{
+		{8 * time.Second, lane.Never, true},
+		{8 * time.Second, time.Minute, true},
+		{8 * time.Second, time.Second, false},
+		{feed.UnknownAge, lane.Never, false},
+		{feed.UnknownAge, 10 * ms, false},
+	} {
+		s := newScene(t)
+		s.owner.Condition, s.view.Nodes = format.Ready, []*format.Statement{s.owner, s.view.Self}
+		s.read(0, 0)
+		s.ping()
+		s.appendEvent()
+		s.deliver()
+		s.now, s.undecided = 9*time.Second, c.undecided
+		s.ping()
+		read := lane.Read{Partition: events, MaxBytes: 1 << 20, MaxAge: c.maxAge}
+		reads := []lane.Read{read, read}
+		s.Read(0, reads[:1], 1<<20, true)
+		s.ReadTraced(&reads[1], 0, 1<<20, true)
+		for _, r := range reads {
+			if (len(r.Batches) > 0) != c.served {
+				t.Errorf("after an echo with %v undecided, a read with a MaxAge of %v gets %d batches", c.undecided, c.maxAge, len(r.Batches))
+			}
+		}
+	}
+}
