@@ -282,3 +282,5 @@ T transactions, H a hang, S security, M memory, P a promise of time, and C a tes
 | [octal-flags](octal-flags.md) | `topic trim -p 010` deleted the events of partition 8 |
 | [repeated-seeks](repeated-seeks.md) | `consume -o @TIME` failed on a healthy node |
 | [delivery-excuses-after-failures](delivery-excuses-after-failures.md) | The fault runs excuse too much of a late delivery |
+| [slow-or-full](slow-or-full.md) | A slow node keeps its work among full neighbours (open) |
+| [stale-documents](stale-documents.md) | Documents said what was no longer true |

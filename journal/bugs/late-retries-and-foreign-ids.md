@@ -7,6 +7,8 @@ An independent reading of the journal, the documents and the code listed these.
 Such an entry has no digests, so a retry whose original has been deleted gets OUT_OF_ORDER_SEQUENCE_NUMBER. franz-go then sent it again in a new epoch, and it was stored again.
 **That is fixed** by [the refusal of copies](l19-new-epochs.md#the-fix), which takes an unknown digest for a match. The test is `TestARetryOfADeletedBatchOfFormat1IsNotStoredAgain`.
 
+The first refusal is still untrue, and is open as `format-1-retry`. [The other answers that we weighed](../answers-to-appends.md#the-same-events) lose an event, or are retried for ever.
+
 ## Java's late retry of a deleted batch
 
 It gets REQUEST_TIMED_OUT until its delivery timeout. That is open as `java-retry-of-deleted-batch`, and `TestALateRetryOfJavasGetsItsOffsetThoughTheOriginalIsDeleted` shows it.

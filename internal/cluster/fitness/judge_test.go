@@ -7,6 +7,7 @@ import (
 
 	"driftlog/internal/format"
 	"driftlog/internal/store"
+	"driftlog/test/known"
 )
 
 const (
@@ -20,11 +21,15 @@ var soundStore = store.Health{Latency: usualPut}
 // sound are the signs of an owner that is on time.
 var sound = Signs{Delays: Delays{Link: time.Millisecond, Put: usualPut}, Latency: usualPut, Rate: ownRate}
 
-// conditionAfter gives an owner some trouble for ten seconds, beside four others, and returns the first condition that it falls into.
 func conditionAfter(trouble func(j *Judge, work *Work, lasted time.Duration), others func(i int, lasted time.Duration) Signs) format.Condition {
+	return conditionWithin(10*time.Second, trouble, others)
+}
+
+// conditionWithin gives an owner some trouble for that long, beside four others, and returns the first condition that it falls into.
+func conditionWithin(limit time.Duration, trouble func(j *Judge, work *Work, lasted time.Duration), others func(i int, lasted time.Duration) Signs) format.Condition {
 	const begins = 3 * time.Second
 	j, work := new(Judge), Work{Awake: tick, Store: soundStore, Owns: true}
-	for now := tick; now < begins+10*time.Second && j.Verdict().Condition == format.Ready; now += tick {
+	for now := tick; now < begins+limit && j.Verdict().Condition == format.Ready; now += tick {
 		company := Company{Nodes: 5, Neighbours: slices.Repeat([]Neighbour{{Signs: sound, Owns: true}}, 4)}
 		work.Moved += ownRate / int64(time.Second/tick)
 		if j.Echoed(1, time.Millisecond); now > begins {
@@ -74,6 +79,19 @@ func TestOnlyProbesThatHalfTheNeighboursMakeMeanwhileTakeWorkAway(t *testing.T) 
 				t.Errorf("a node might be %v, and %s: it is %v", ill, name, got)
 			}
 		}
+	}
+}
+
+func TestASlowNodeGivesUpItsWorkThoughItsNeighboursAreFull(t *testing.T) {
+	late := func(j *Judge, _ *Work, _ time.Duration) { j.Echoed(1, 500*time.Millisecond) }
+	full := sound
+	full.Shown = strainedBytes
+	switch got := conditionWithin(15*time.Second, late, func(int, time.Duration) Signs { return full }); got {
+	case format.Slow:
+	case format.Ready:
+		known.Shows(t, "slow-or-full", "its messages are 500 ms late, and its neighbours' are on time")
+	default:
+		t.Errorf("it is %v", got)
 	}
 }
 
