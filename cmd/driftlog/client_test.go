@@ -93,6 +93,7 @@ func TestClientCommands(t *testing.T) {
 		"events come back as they were produced":  eventsComeBack,
 		"consume begins and ends where told":      consumeFromPositions,
 		"a group resumes, lags and seeks":         groupResumes,
+		"lag is of retained events past commits":  lagIsOfRetainedEventsPastCommits,
 		"trim deletes only what was asked":        trimDeletesAPrefix,
 		"errors say what to try next":             errorsSayWhatToTry,
 		"status and completion know the cluster":  statusAndCompletion,
@@ -163,6 +164,17 @@ func groupResumes(s shell) {
 	s.prints("consume ledger -g books -e", "e")
 	s.prints("group delete books", "Deleted group books.")
 	s.fails("group describe books", `"driftlog group list"`)
+}
+
+func lagIsOfRetainedEventsPastCommits(s shell) {
+	s.run("topic create backlog -p 2")
+	s.pipe("a\nb\nc\nd\ne\n", "produce backlog -p 0")
+	s.prints("consume backlog -g clerks -n 1", "a")
+	s.pipe("f\ng\nh\n", "produce backlog -p 1")
+	s.run("topic trim backlog -p 0 -o 3")
+	s.comesToPrint("group describe clerks", "backlog 0 1 5 2 - - backlog 1 - 3 - - -")
+	s.comesToPrint("group describe clerks", "MEMBERS 0 LAG 2 ")
+	s.comesToPrint("status", "clerks Empty 0 2")
 }
 
 func trimDeletesAPrefix(s shell) {

@@ -14,6 +14,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kadm"
 	"github.com/twmb/franz-go/pkg/kerr"
 
+	"driftlog/internal/monitor"
 	"driftlog/internal/tools/cli"
 )
 
@@ -79,7 +80,7 @@ type groupDescription struct {
 	Partitions  []partitionLag `json:"partitions"`
 }
 
-// A partitionLag has -1 for a number that is not known.
+// A partitionLag has -1 for a number that is not known, such as the lag where there is no commit.
 type partitionLag struct {
 	Topic     string `json:"topic"`
 	Partition int32  `json:"partition"`
@@ -119,16 +120,23 @@ func describeGroup(ctx context.Context, admin *kadm.Client, group string) (group
 		}
 		return groupDescription{}, err
 	}
-	d := groupDescription{group, g.State, g.Coordinator.NodeID, g.Protocol, len(g.Members), g.Lag.Total(), []partitionLag{}}
+	d := groupDescription{group, g.State, g.Coordinator.NodeID, g.Protocol, len(g.Members), 0, []partitionLag{}}
+	whole := true
 	for _, l := range g.Lag.Sorted() {
-		p := partitionLag{Topic: l.Topic, Partition: l.Partition, Committed: l.Commit.At, End: l.End.Offset, Lag: l.Lag}
-		if l.Lag < 0 {
-			d.Lag = -1 // a sum of the others would look better than it is
+		p := partitionLag{Topic: l.Topic, Partition: l.Partition, Committed: l.Commit.At, End: l.End.Offset, Lag: -1}
+		switch lag, counts := monitor.PartitionLag(l.Start.Offset, l.End.Offset, l.Commit.At); {
+		case l.Err != nil || counts && l.Start.Err != nil:
+			whole = false
+		case counts:
+			p.Lag, d.Lag = lag, d.Lag+lag
 		}
 		if l.Member != nil {
 			p.Member, p.Host = l.Member.MemberID, l.Member.ClientHost
 		}
 		d.Partitions = append(d.Partitions, p)
+	}
+	if !whole {
+		d.Lag = -1 // a sum of the others would look better than it is
 	}
 	return d, nil
 }

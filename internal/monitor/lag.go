@@ -28,15 +28,23 @@ func (s Spans) Add(spans []lane.Span) {
 	}
 }
 
-// Lag is how many retained events a group has yet to commit, in the partitions where it has
-// committed at all. A topic is left out if the end of one of those is not known.
+// PartitionLag is the one rule for the metric, the console and the commands: how many retained events lie past a group's commit.
+// A partition with no commit does not count, since only the group's members know where they begin in it.
+func PartitionLag(start, end, committed int64) (lag int64, counts bool) {
+	if committed < 0 {
+		return 0, false
+	}
+	return max(0, end-max(start, committed)), true
+}
+
+// Lag sums a group's [PartitionLag] for each topic. A topic is left out if the end of a partition with a commit is not known.
 func (s Spans) Lag(g group.Summary) map[format.TopicID]int64 {
 	lag, unknown := map[format.TopicID]int64{}, map[format.TopicID]bool{}
 	for _, commit := range g.Commits {
-		if span, known := s[commit.Partition]; known {
-			lag[commit.Partition.Topic] += max(0, span.End-max(span.Start, commit.Offset))
-		} else {
-			unknown[commit.Partition.Topic] = true
+		span, known := s[commit.Partition]
+		if behind, counts := PartitionLag(span.Start, span.End, commit.Offset); counts {
+			lag[commit.Partition.Topic] += behind
+			unknown[commit.Partition.Topic] = unknown[commit.Partition.Topic] || !known
 		}
 	}
 	maps.DeleteFunc(lag, func(topic format.TopicID, _ int64) bool { return unknown[topic] })
