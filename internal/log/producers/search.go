@@ -85,7 +85,8 @@ func (l Log) firstAsSent() int64 { return max(l.Start, l.Root.CleanTo()) }
 //
 // At any time, a search may have to read all that others have written between the producer's batches. A producer that has begun
 // its sequences again need not wait for that. Its batch was made after later sequences, and its client has no retries that old.
-// Timestamps may also just have fallen. So under LogAppendTime the batch must have been made after such a sequence was stored, as no retry was.
+// Timestamps may also just have fallen. So under LogAppendTime the batch must have the sequence 0, as a new start has,
+// and be dated after such a later sequence was stored, as no retry is unless its clock is ahead.
 func (r *Recall) findBatch(ctx context.Context, current func() (Log, error)) {
 	r.searchSince(ctx, current, r.Batch.maxTimestamp)
 	if missed := r.Finding == NoBatch || r.Finding == LaterBatch; missed && r.Err == nil && !r.Lost && r.Batch.maxTimestamp != anyTime {
@@ -199,7 +200,7 @@ func (s *search) look(data []byte) {
 
 // showsNewStart is for a batch with a later sequence than the wanted one's.
 func (s *search) showsNewStart(b batch.Batch) bool {
-	return s.newStarts && NameOf(b, 0).madeBefore(s.Batch) && (!b.LogAppendTime() || b.MaxTimestamp() < s.Batch.firstTimestamp)
+	return s.newStarts && NameOf(b, 0).madeBefore(s.Batch) && (!b.LogAppendTime() || s.Batch.First == 0 && b.MaxTimestamp() < s.Batch.firstTimestamp)
 }
 
 func (s *search) followersBefore(offset int64) (n int) {
