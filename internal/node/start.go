@@ -23,6 +23,7 @@ import (
 	"driftlog/internal/cluster/storecheck"
 	"driftlog/internal/coordinator/shard"
 	"driftlog/internal/format"
+	"driftlog/internal/kafka/greeters"
 	"driftlog/internal/log/archive"
 	"driftlog/internal/log/budget"
 	"driftlog/internal/log/lane"
@@ -43,7 +44,7 @@ import (
 )
 
 func newNode(config Config, machine Machine) *Node {
-	n := &Node{config: config, machine: machine, began: time.Now(), shutOut: make(chan error, 1)}
+	n := &Node{config: config, machine: machine, began: time.Now(), shutOut: make(chan error, 1), greeters: greeters.NewKeeper()}
 	n.logger = slog.New(n.keys.InLog(cmp.Or(config.Logger, slog.Default()).Handler()))
 	n.pauses = pause.NewWatch(machine.Now)
 	n.checks = storecheck.NewWatch(storecheck.WatchConfig{URL: config.Store, Keys: &n.keys, Pauses: n.pauses, Logger: n.logger})

@@ -42,7 +42,7 @@ The tests are `TestTheOldestFranzGoIsProtectedUnderAnyClientIDAtANodeThatHasRest
 We also ran the real 1.18.1 by hand, with an id of its own and a deadline of 5 s, with its version and without. Its node was restarted, and then puts took 6 s for 12 s. Before, it gave two events up in each run. Now it waited, and had its ack.
 
 **A node leaves word for the next process.** The epoch does nothing for a client that greets one process and first produces at the next, or whose id is from an earlier build. So a node also keeps the hashes of the oldest clients'
-hosts and ids in `greeters/ID` ([greeters.go](../../internal/kafka/greeters/greeters.go)). It reads that as it starts, and puts it at most once a second, only if it has met another such client. Nothing waits for either. The object has
+hosts and ids in `greeters/ID` ([greeters.go](../../internal/kafka/greeters/greeters.go)). It reads that as it starts, and puts it at most once a second, only if it has met another such client. The object has
 16,384 hashes at most, and is never deleted. Earlier builds neither read nor list it, and `driftlog verify` does not. A hash may outlive its client, so a connection must have franz-go's traits too.
 The tests are `TestANodeKnowsTheOldestClientsThatGreetedEarlierProcesses` and `TestTheOldestFranzGoIsProtectedInAnyEpochIfAnEarlierProcessLeftWordOfIt`.
 
@@ -50,7 +50,16 @@ The tests are `TestANodeKnowsTheOldestClientsThatGreetedEarlierProcesses` and `T
 
 We ran the real 1.18.1 again, as a consumer that began to produce after its node was killed and restarted, and puts then took 6 s for 14 s. Before, it gave up 816 of 1,329 events, four of them stored, and began a new epoch. Now all 1,332 had acks.
 
-**Cost.** Each start has one more get. A program that moves from such a release to 1.20.7, on the same host and with the same id, is still taken for the older on connections where it does not greet.
+**The greeting waits for that put.** The put used to begin up to a second after the answer, and a node that died meanwhile left no word. Now a client's first ApiVersions is answered once its hash is stored, so a client that has
+its versions is known to the next process. A put begins at once if the last began a second ago. `TestANodeThatDiesAsItAnswersTheOldestFranzGoLeavesWordOfIt` kills the node at that answer, and got the epoch 0 before.
+
+| the wait | why |
+|---|---|
+| is 1.5 s at most, counted from the start of any request that is under way | Without a bound, no such client could connect in an outage. So greetings wait only as one begins (`TestOnlyAFirstGreetingOfTheOldestFranzGoWaitsForTheStoreAndNotThroughoutAnOutage`). |
+| is not for the `client.id` `kgo` | Its traits tell it. |
+| is not for a client that has yet to log in | A stranger must not make the node write. To hold the login's answer would gain nothing, since the client has its versions by then. |
+
+**Cost.** Each start has one more get. Such a client's first connection to each broker id takes a put longer, and up to a second more if another has just come. A program that moves from such a release to 1.20.7, on the same host and with the same id, is still taken for the older on connections where it does not greet.
 A franz-go that gives its release pays nothing else, unless that is before 1.18.1. One that hides it does, and so does one in a binary with no record of its modules, as `go test` builds:
 
 - From 1.22.0 it goes to another node one retry later, and keeps a refused batch past its deadline. So does any unknown client with those two traits.
@@ -65,13 +74,13 @@ Releases before 1.20.7 give a batch up after any code, so only silence protects 
 
 - it gives another software name, or is capped below Kafka 2.4 and so gives none; or
 - the node has restarted at the same address since the client greeted it, and has no word of it, and the producer has no high epoch. The process that it greeted was then of an earlier build, or ended before its put had landed,
-  about a second later. Or the connection's first batch came before the new process's get was answered.
+  which takes a slow store or a client that logs in by SASL. Or the connection's first batch came before the new process's get was answered.
 
 Such a client still gives a sequence to two batches, and begins a new epoch. The copies that it then sends [are now refused](l19-new-epochs.md#the-fix). We ran 1.18.1 under another name, with puts of 2 to 7 s.
 Before that, three runs of four stored events twice, and since then none of ten. The client fails all that it has queued for a partition with the refused batch, which about doubled its failures, and then goes on.
 
 One way to a copy is left, by our reading. The batch behind the one with the used sequence can reach a new owner alone, and be stored. The next epoch then begins with an event that is new, and the copy follows it.
-Storing a greeter before answering it would spare only the restarted node that, and was not tried. That is open as `unrecognised-franz-go`, and `TestTheOldestFranzGoIsProtectedWhereNothingTellsWhatItIs` shows the node's answer in each case.
+That is open as `unrecognised-franz-go`, and `TestTheOldestFranzGoIsProtectedWhereNothingTellsWhatItIs` shows the node's answer in each case.
 
 **The first case has no fix that spares other clients.** Nothing that it sends says franz-go, and any client may send the same. So all would get the same answer, and there are four:
 

@@ -18,7 +18,8 @@ func (s *Server) apiVersions(c *call, req *kmsg.ApiVersionsRequest) {
 	} else {
 		resp.ErrorCode = s.checkIdentity(req)
 		if c.request().Recognize(req); c.caller() != nil {
-			c.request().NoteLogin()
+			// Once it has an answer, such a client never greets this broker again, even if the node restarts.
+			s.config.AwaitGreeter(s.ctx, c.request().NoteLogin())
 		}
 		c.conn.wakeAgain()
 		resp.ThrottleMillis = int32(c.conn.pause.Greet(c.request()).Milliseconds())

@@ -88,8 +88,10 @@ type Config struct {
 	Hurry func(until time.Time)
 	// Wide is where the server notes who should have a wide map.
 	Wide *steer.WideClients
-	// compat.OldestGreeters is where it notes the clients that the next process must know too.
+	// OldestGreeters is where it notes the clients that the next process must know too.
 	OldestGreeters *compat.OldestGreeters
+	// AwaitGreeter waits, for a short time at most, until the one with that number is in the store. It does not wait for 0.
+	AwaitGreeter func(ctx context.Context, number int)
 	// Visits is where the server notes that clients reach it.
 	Visits  *Visits
 	Logger  *slog.Logger
@@ -123,6 +125,9 @@ type Server struct {
 func NewServer(backend Backend, config Config) *Server {
 	config.Visits = cmp.Or(config.Visits, new(Visits))
 	config.OldestGreeters = cmp.Or(config.OldestGreeters, new(compat.OldestGreeters))
+	if config.AwaitGreeter == nil {
+		config.AwaitGreeter = func(context.Context, int) {}
+	}
 	config.Wide = cmp.Or(config.Wide, new(steer.WideClients))
 	config.Logger = cmp.Or(config.Logger, slog.Default())
 	config.Groups = cmp.Or(config.Groups, group.NewCoordinator(shard.NewHost(shard.Config{}), group.Config{}))

@@ -33,8 +33,9 @@ type greeters struct {
 // OldestGreeters are the [Client] keys that have greeted this broker id as the oldest franz-go, in this process or an earlier one.
 // Another program may have such a key by now, so it gets no workaround unless its batches look like franz-go's too.
 type OldestGreeters struct {
-	mu    sync.Mutex
-	keys  map[uint64]bool
+	mu sync.Mutex
+	// keys are numbered from 1, as they were added.
+	keys  map[uint64]int
 	added int
 }
 
@@ -43,13 +44,13 @@ func (g *OldestGreeters) Add(keys ...uint64) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	if g.keys == nil {
-		g.keys = map[uint64]bool{}
+		g.keys = map[uint64]int{}
 	}
 	for _, key := range keys {
-		if !g.keys[key] {
+		if g.keys[key] == 0 {
 			makeRoomForGreeter(g.keys)
-			g.keys[key] = true
 			g.added++
+			g.keys[key] = g.added
 		}
 	}
 }
@@ -64,7 +65,8 @@ func (g *OldestGreeters) Since(was int) (keys []uint64, added int) {
 	return keys, g.added
 }
 
-func (g *OldestGreeters) has(key uint64) bool {
+// number is 0 for a key that is not among them.
+func (g *OldestGreeters) number(key uint64) int {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	return g.keys[key]
@@ -101,10 +103,16 @@ func (r Request) rememberGreeter() {
 }
 
 // NoteLogin follows ApiVersions and SaslAuthenticate, once the client has logged in. A stranger must not make the node write.
-func (r Request) NoteLogin() {
-	if r.greetedAsOldestFranzGo() || r.remembered().Has(NoRefusals) {
-		r.registry.oldest.Add(r.Client().Key)
+// It returns the client's number among the [OldestGreeters], or 0 if the next process needs no word of it.
+func (r Request) NoteLogin() (number int) {
+	if !r.greetedAsOldestFranzGo() && !r.remembered().Has(NoRefusals) {
+		return 0
 	}
+	key := r.Client().Key
+	if r.registry.oldest.Add(key); r.ClientID == franzGoClientID {
+		return 0
+	}
+	return r.registry.oldest.number(key)
 }
 
 func (c *Conn) greetedAsOldestFranzGo() bool {
@@ -125,7 +133,7 @@ func (r Request) remembered() Set {
 
 // rememberedAsOldest is likewise false of a connection that has greeted.
 func (r Request) rememberedAsOldest() bool {
-	return r.greeting.Load() == 0 && r.registry.oldest.has(r.Client().Key)
+	return r.greeting.Load() == 0 && r.registry.oldest.number(r.Client().Key) > 0
 }
 
 // FirstProducerEpoch is for a producer with no transactional id. To a client, one epoch is as good as another.

@@ -86,7 +86,7 @@ func TestTheOldestGreetersAreBounded(t *testing.T) {
 	for key := range uint64(maxGreeters + 10) {
 		g.Add(key)
 	}
-	if keys, _ := g.Since(0); len(keys) != maxGreeters || !g.has(maxGreeters+9) {
+	if keys, _ := g.Since(0); len(keys) != maxGreeters || g.number(maxGreeters+9) == 0 {
 		t.Errorf("%d are kept", len(keys))
 	}
 }

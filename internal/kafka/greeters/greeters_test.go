@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"driftlog/internal/format"
-	"driftlog/internal/kafka/compat"
 	"driftlog/internal/store"
 	"driftlog/internal/store/driver"
 )
@@ -41,11 +40,11 @@ func (s *greetersStore) Start(_ context.Context, r store.Request) store.Pending 
 // live runs a process that some clients greet, and whose store is away at first. It returns those that the process came to know.
 func (s *greetersStore) live(clients ...uint64) []uint64 {
 	ctx, cancel := context.WithCancel(context.Background())
-	var greeters compat.OldestGreeters
+	greeters := NewKeeper()
 	var keeper sync.WaitGroup
 	s.away = true
-	keeper.Go(func() { Keep(ctx, s, 7, &greeters) })
-	greeters.Add(clients...)
+	keeper.Go(func() { greeters.Run(ctx, s, 7) })
+	greeters.Known.Add(clients...)
 	time.Sleep(10 * time.Second)
 	s.mu.Lock()
 	s.away = false
@@ -53,7 +52,7 @@ func (s *greetersStore) live(clients ...uint64) []uint64 {
 	time.Sleep(time.Minute + time.Millisecond)
 	cancel()
 	keeper.Wait()
-	known, _ := greeters.Since(0)
+	known, _ := greeters.Known.Since(0)
 	slices.Sort(known)
 	return known
 }
@@ -90,10 +89,10 @@ func TestGreetersThatCannotBeStoredDoNotMakeTheStoreSilent(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		ctx, cancel := context.WithCancel(t.Context())
 		driver := driver.NewDriver(greetersRefused{driver.NewMemory()}, driver.DriverOptions{})
-		var greeters compat.OldestGreeters
+		greeters := NewKeeper()
 		var keeper sync.WaitGroup
-		greeters.Add(1)
-		keeper.Go(func() { Keep(ctx, driver, 7, &greeters) })
+		greeters.Known.Add(1)
+		keeper.Go(func() { greeters.Run(ctx, driver, 7) })
 		var longest time.Duration
 		for range 100 {
 			time.Sleep(301 * time.Millisecond)
