@@ -53,7 +53,7 @@ We take that for the machine's host, and did not find what it was doing. `make c
 - After a pause, DescribeLogDirs once gave 16 entries for 12 partitions.
 - A run of mixed builds had one early PRODUCER_FENCED.
 - A stop just after a waiver may put a milestone that brings the needs back.
-- A stock consumer in no group stays at the old addresses once all nodes are replaced, so `chaos-all-features` still sets a client's timer. [Its entry and test](../set-aside/stays-at-old-addresses.patch) are unfinished.
+- A stock consumer in no group stays at the old addresses once all nodes are replaced, so `chaos-all-features` still sets a client's timer. It is [listed](../bugs/stays-at-old-addresses.md).
 - [A fix](../set-aside/late-reads.patch) for `late-reads-on-idle-cores` cut its worst case from 2.01 s to 1.65 s in virtual time. The simulator has not run it.
 
 ## A last reading
