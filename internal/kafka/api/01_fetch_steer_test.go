@@ -122,6 +122,23 @@ func TestARefusedReaderIsSentBackBothWays(t *testing.T) {
 	}
 }
 
+// Its address for the other broker may be an alias that leads here. Only a bare error makes franz-go ask for Metadata.
+func TestAReaderThatComesStraightBackIsNotSentBackAgainAtOnce(t *testing.T) {
+	s := startTCP(t)
+	s.fake.change(func() {
+		s.fake.crew = []wire.Broker{otherBroker}
+		s.fake.faults[events(0)], s.fake.faults[events(1)] = lane.ErrNotOwner, lane.ErrNotOwner
+	})
+	c, req := s.dial(), longPoll(0, 0)
+	req.Rack = "b"
+	for i, want := range []int32{otherBroker.ID, -1, otherBroker.ID, -1} {
+		got := c.fetch(req)[1]
+		if expectCode(t, 18, got.ErrorCode, kerr.NotLeaderForPartition); got.PreferredReadReplica != want {
+			t.Errorf("fetch %d is sent to broker %d, want %d", i+1, got.PreferredReadReplica, want)
+		}
+	}
+}
+
 func TestAReaderThatItsMapSendsElsewhereIsNudgedEverMoreSeldom(t *testing.T) {
 	inVirtualTime(t, Config{}, func(t *testing.T, s *testServer) {
 		s.fake.change(func() { s.fake.crew = []wire.Broker{otherBroker} }) // for all but partition 0

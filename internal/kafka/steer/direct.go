@@ -4,6 +4,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"driftlog/internal/format"
 	"driftlog/internal/kafka/compat"
 )
 
@@ -51,6 +52,8 @@ type directConn struct {
 	// These belong to the fetch, or the Metadata request, whose turn has come.
 	reading, asking routeState
 	steerFrom       instant
+	// sentBack is one of the partitions that the last fetch was sent back with, or nil.
+	sentBack *format.Partition
 	// referral is the last one, until all its partitions have come back.
 	referral atomic.Pointer[referral]
 

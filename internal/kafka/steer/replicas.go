@@ -2,6 +2,7 @@ package steer
 
 import (
 	"maps"
+	"slices"
 	"time"
 
 	"driftlog/internal/format"
@@ -128,10 +129,20 @@ func (c *directConn) noteReturn(f *FetchRoute, reads []lane.Read, now instant) {
 
 // sendBack names the client's leader as the preferred replica, beside the error, unless a newer leader epoch will take
 // it there. Each client heeds one of the two: Java's returns on the error, but franz-go stays until it is told to go.
+//
+// franz-go follows at once, and asks for no Metadata. But its address for that leader may be an alias that leads here, or
+// that leader may send it back in turn. So a reader that has come straight back gets the error alone, and looks again.
 func (c *directConn) sendBack(f *FetchRoute, read *lane.Read, routes clientMap, redirect *Redirect) {
 	leader, leaderEpoch, known := routes.Leader(read.Partition)
 	current := read.LeaderEpoch == leaderEpoch || read.LeaderEpoch == lane.AnyLeaderEpoch && f.isSteerable()
-	if known && current && leader.ID != c.self() && f.takesPreferredReplicas() {
-		redirect.Preferred, redirect.Replica = true, leader.ID
+	if known && current && leader.ID != c.self() && f.takesPreferredReplicas() && !f.cameBack {
+		redirect.Preferred, redirect.Replica, c.sentBack = true, leader.ID, new(read.Partition)
 	}
+}
+
+// cameStraightBack is called once for each fetch.
+func (c *directConn) cameStraightBack(reads []lane.Read) bool {
+	sent := c.sentBack
+	c.sentBack = nil
+	return sent != nil && slices.ContainsFunc(reads, func(r lane.Read) bool { return r.Partition == *sent })
 }

@@ -124,6 +124,8 @@ type FetchRoute struct {
 	conn    *directConn // once its reads have been routed
 	// routes is set once [routedConsumer.strays] has needed it, and lastRoutes once a read has been refused.
 	routes, lastRoutes clientMap
+	// cameBack is for [directConn.sendBack].
+	cameBack bool
 }
 
 // Endpoints are the brokers that the reply lists beside its hints.
