@@ -20,5 +20,7 @@ Events expire by their pack's stamp, and a quiet lane packed every 25 s, which w
 
 **The cost.** Such a lane puts up to five times the packs while it is quiet, and its events go up to 20 s nearer to their time. After a failure they stay up to 41 s past it.
 
+The grace at first [let retention miss its minute](retention-after-a-grace.md) when a pack was late.
+
 **What is left.** An ack that comes over 30 s past the retention, or over 65 s after the append, can still be for an expired event. So can one that was late because the client itself was paused.
 No grace covers every timeout, since "retention takes effect within a minute" bounds it.

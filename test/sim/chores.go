@@ -15,7 +15,7 @@ import (
 // startChores runs the chores side by side, far more often than a real lane does.
 func (t *ownership) startChores() {
 	t.chores = chores.New(chores.Host{
-		Index: t.index, Topics: t.node, Bounds: t.scenario.limits.Bounds, PackSpan: 2000 * ms,
+		Index: t.index, Topics: t.node, Bounds: t.scenario.limits.Bounds, PackSpan: func() time.Duration { return 2000 * ms },
 		State: t.state(), Lock: contendedLock{t.process}, Commit: t.commit, Freeze: t.freeze,
 		Body:   func(at format.Position) []byte { return t.bodies[at] },
 		Loaded: func(at format.Position, body []byte) { t.bodies[at] = body },

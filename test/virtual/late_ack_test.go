@@ -54,3 +54,32 @@ func TestAnEventThatWasStoredAsItsNodeFrozeOutlastsItsProducersTimeoutAndStillEx
 		}
 	})
 }
+
+// The event gets its pack half a minute late, and a second failure keeps the grace up.
+func TestAnEventThatWasPackedLateExpiresInTimeDespiteTheGraceAfterAFailure(t *testing.T) {
+	virtual.Run(t, func(t *testing.T, c *virtual.Cluster) {
+		const retention = 10 * time.Second
+		c.Start(3, shapes["one-lane"])
+		c.CreateTopic(orders, 1)
+		configure(t, c, orders, "retention.ms", "10000")
+		appendOrder(t, c.Client())
+		due := time.Now().Add(retention)
+		c.Owner(orders, 0).Kill()
+		virtual.For(30*time.Second, c.Store.Fault(virtual.Outage))
+		time.Sleep(20 * time.Second)
+		owner := c.Owner(orders, 0)
+		for _, n := range c.Nodes() {
+			if n != owner {
+				n.Kill()
+			}
+		}
+		admin := c.Client().Admin()
+		c.Await("the event has expired", func() bool {
+			starts, err := admin.ListStartOffsets(t.Context(), orders)
+			return err == nil && starts[orders][0].Offset == 1
+		})
+		if late := time.Since(due); late > time.Minute {
+			t.Errorf("it expired %v after its time", late)
+		}
+	})
+}

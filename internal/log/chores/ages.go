@@ -33,12 +33,16 @@ type stretch struct {
 // stamps has one for each segment, which is 0 if the present will do or nothing better is known.
 // No failure holds up packing for good: it only has those events kept for longer.
 func (c *Chores) stamps(ctx context.Context, segments []format.Position, bodies [][]byte) []int64 {
-	now := c.stamp()
-	stamps, recent := make([]int64, len(segments)), now.Add(-c.host.PackSpan)
+	stamps := make([]int64, len(segments))
+	if c.host.PackSpan == nil {
+		return stamps
+	}
+	now, span := c.stamp(), c.host.PackSpan()
+	recent := now.Add(-span)
 	var prompt bool
-	c.locked(func() { prompt = c.unpackedSince.Sub(now).Abs() < c.host.PackSpan })
+	c.locked(func() { prompt = c.unpackedSince.Sub(now).Abs() < span })
 	heldUp := func() bool { return c.host.HeldUp != nil && c.host.HeldUp() }
-	if c.undated = c.undated && !prompt; c.host.PackSpan == 0 || prompt || c.undated && heldUp() {
+	if c.undated = c.undated && !prompt; prompt || c.undated && heldUp() {
 		return stamps
 	}
 	if c.host.Briefly != nil {
@@ -125,12 +129,12 @@ func (c *Chores) stretches(ctx context.Context, segments []format.Position, bodi
 			each = append(each, s)
 		}
 	})
-	var ends time.Time
+	ends, span := time.Time{}, c.host.PackSpan()
 	for _, s := range each {
 		if s.landed.Before(ends) {
 			stretches[len(stretches)-1] = s
 		} else {
-			stretches, ends = append(stretches, s), s.landed.Add(max(c.host.PackSpan, each[len(each)-1].landed.Sub(each[0].landed)/maxStretches))
+			stretches, ends = append(stretches, s), s.landed.Add(max(span, each[len(each)-1].landed.Sub(each[0].landed)/maxStretches))
 		}
 	}
 	return stretches, err

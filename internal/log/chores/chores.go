@@ -49,8 +49,8 @@ type Host struct {
 	Latest, Earliest func() time.Time
 	// Floor is as in [archive.Packer].
 	Floor func() time.Time
-	// PackSpan is longer than events wait for their pack as a rule. Any that have waited longer are dated by their segments, unless it is 0.
-	PackSpan time.Duration
+	// PackSpan is longer than events wait for their pack as a rule. Any that have waited longer are dated by their segments, unless it is nil.
+	PackSpan func() time.Duration
 	// RootBytes is the memory that a partition's root may take, on average. Nil sets no limit.
 	RootBytes func() int64
 	// MergeBytes is as in [archive.Packer].

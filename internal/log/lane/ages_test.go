@@ -25,7 +25,7 @@ type ager struct {
 
 func newAger(owner *actor) *ager {
 	a, host := &ager{owner: owner}, owner.host(nil)
-	host.Topics, host.PackSpan = keptForAnHour{}, 35*time.Second
+	host.Topics, host.PackSpan = keptForAnHour{}, func() time.Duration { return 35 * time.Second }
 	host.Latest = func() time.Time { return time.Now().Add(a.off) }
 	host.Earliest = func() time.Time {
 		if a.doubted {
@@ -153,7 +153,7 @@ func TestALatePackWaitsForNoRequestOfALowerClass(t *testing.T) {
 		owner.commit(0)
 		time.Sleep(time.Hour)
 		host := s.successor().host(nil)
-		host.Index.Client, host.PackSpan = uncollecting{s}, time.Minute
+		host.Index.Client, host.PackSpan = uncollecting{s}, func() time.Duration { return time.Minute }
 		_, err := chores.New(host).Pack(t.Context(), archive.PackBytes, archive.PackBytes)
 		s.must(err)
 	})

@@ -53,5 +53,8 @@ func (l *Lane) unpackedAge() time.Duration {
 			age = min(age, mostOverdue-graceOf(l.config.Topics.Retention(p.Topic)))
 		}
 	}
-	return l.chores.Urgency(age, true)
+	return age
 }
+
+// packSpan is the most by which a pack's stamp may be later than its events' appends. That too must leave time for a grace.
+func (l *Lane) packSpan() time.Duration { return l.unpackedAge() + 2*expiryInterval }

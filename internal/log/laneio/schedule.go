@@ -85,7 +85,7 @@ func (l *Lane) newChores() *chores.Chores {
 		Loaded: func(at format.Position, body []byte) { tail.Keep(format.LaneSlot{Lane: l.ID, At: at}, body) },
 		HeldUp: func() bool { return tail.Overflowing(l.ID) }, Briefly: l.briefly,
 		Latest: l.config.Store.Latest, Earliest: l.config.Store.Earliest, Floor: l.config.Store.Floor,
-		RootBytes: l.config.RootBytes, PackSpan: maxUnpackedAge + 2*expiryInterval,
+		RootBytes: l.config.RootBytes, PackSpan: l.packSpan,
 		MergeBytes: func() int64 { return tail.RoundBytes(true) }, // it too reads back while appends fill the tail
 	})
 }
@@ -149,7 +149,7 @@ func (l *Lane) packer() func() outcome {
 			return outcome{wait: lookInterval}
 		}
 		filling := began.Sub(fillingSince)
-		if failure == nil && !inherited && filling < l.unpackedAge() && !tail.WantsPack(l.ID, unpackedBytes) {
+		if failure == nil && !inherited && filling < l.chores.Urgency(l.unpackedAge(), true) && !tail.WantsPack(l.ID, unpackedBytes) {
 			return outcome{wait: lookInterval}
 		}
 		var packs int
