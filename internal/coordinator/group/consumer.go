@@ -26,6 +26,8 @@ const (
 	// It is also for a deleted topic, which a client cannot take if it has yet to look it up.
 	revocationPatience = 15 * time.Second
 	claimPatience      = 2 * ConsumerHeartbeatInterval
+	// droppedPatience is how long an application that has dropped a topic has to poll, and so finish taking partitions of it.
+	droppedPatience = 8 * time.Second
 )
 
 // consumer is a group under the ConsumerGroupHeartbeat protocol of KIP-848.
@@ -272,14 +274,14 @@ func (c *consumer) reconcile(member *consumerMember, owned *Assignment) {
 	if member.outaskedItsWait() && !member.owesClaim && !letGo && (len(surplus) > 0 || slices.ContainsFunc(member.target, c.held.free)) {
 		surplus = member.assigned
 	}
-	if mayOwn(surplus) {
+	if claimed := mayOwn(surplus); claimed || c.mayYetTake(member, surplus) {
 		if letGo {
 			// That fences its commits in what it has let go. It is still behind the group, whose epoch has risen for each revocation.
 			member.epoch = generationAfter(member.epoch)
 		}
 		if member.settlesIn(c.machine) == 0 {
 			member.noteRevocation()
-			member.noticesRevocation = owned != nil || member.informed
+			member.noticesRevocation = claimed && (owned != nil || member.informed)
 			task := member.task
 			if c.hold(member, member.assigned.without(surplus), surplus); task.running() && !member.owesClaim {
 				member.setTask(task) // which began again with its claim, and does so only once

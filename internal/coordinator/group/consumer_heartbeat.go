@@ -223,6 +223,8 @@ func (c *consumer) mayHaveMissedRevocation(member *consumerMember, owned *Assign
 		member.askAt = 0
 	case member.askAt == 0 && (c.mayYetClaim(member, member.revoking) || slices.ContainsFunc(member.revoking, c.inUnknownTopic)):
 		member.askAt = now + claimPatience
+	case member.askAt == 0 && c.mayYetTake(member, member.revoking):
+		member.askAt = member.droppedUntil()
 	case member.askAt == 0:
 		member.askAt = now + revocationPatience
 	case now >= member.askAt && owned == nil:
@@ -308,9 +310,12 @@ func (c *consumer) update(member *consumerMember, r ConsumerHeartbeatRequest) (e
 // advance reconciles a member and replies.
 func (c *consumer) advance(member *consumerMember, r ConsumerHeartbeatRequest, ticket shard.Ticket) {
 	assigned, revoking, current := member.assigned, member.revoking, r.From.Generation == member.epoch
-	if c.mayBeAboutToTake(member, r) {
+	switch {
+	case c.mayBeAboutToTake(member, r):
 		c.giveBack(member)
-	} else {
+	case c.mayBeTakingDropped(member, r):
+		member.askAt = member.droppedUntil()
+	default:
 		c.reconcile(member, r.Owned)
 	}
 	gains := len(member.assigned.without(assigned)) > 0 || r.From.Generation == JoinEpoch && len(member.assigned) > 0

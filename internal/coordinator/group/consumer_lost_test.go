@@ -142,17 +142,6 @@ func TestAPartitionThatABusyMemberIsAboutToTakeIsNotFreedBeforeItsRevocation(t *
 	wantEqual(r, b.beat(), 6)
 }
 
-func TestAMemberIsNotMadeToClaimATopicThatItHasStoppedReading(t *testing.T) {
-	r := newRig(t)
-	a, b := r.newReader("a"), r.newReader("b")
-	a.Generation = answer(r, a.send()).Epoch
-	b.beat()
-	request := a.request()
-	request.Topics = []string{"refunds"}
-	answer(r, r.ConsumerHeartbeat(request))
-	wantEqual(r, b.beat(), 6)
-}
-
 func TestAMemberThatNeverClaimsOnePartitionStillLetsGoOfOthers(t *testing.T) {
 	r := newRig(t)
 	a, b := r.newReader("a"), r.newReader("b")

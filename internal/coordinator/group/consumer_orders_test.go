@@ -72,6 +72,8 @@ type crowd struct {
 
 	joins, connections     int
 	topicsChange, abandons bool
+	// hasty applications subscribe anew while they are taking an assignment.
+	hasty bool
 }
 
 func (w *crowd) fail(format string, args ...any) {
@@ -194,7 +196,7 @@ func (w *crowd) step(faults bool) {
 	switch c := w.clients[w.random.IntN(len(w.clients))]; {
 	case w.oneIn(25):
 		w.leave(c)
-	case w.oneIn(20) && c.taking == nil && !c.hasNews: // its application subscribes between polls
+	case w.oneIn(20) && (w.hasty || c.taking == nil && !c.hasNews):
 		c.topics, c.owesTopics = w.someTopics(), true
 	case faults && w.oneIn(40):
 		w.takeOver()
@@ -234,9 +236,17 @@ func (w *crowd) settled() bool {
 }
 
 func TestAGroupSettlesWithNoTimeoutWhateverTheOrderOfJoinsLeavesAndAcknowledgements(t *testing.T) {
-	const seeds, limit = 8000, revocationPatience - ConsumerHeartbeatInterval // which is less than any timeout
+	settleCrowds(t, false, revocationPatience-ConsumerHeartbeatInterval) // which is less than any timeout
+}
+
+func TestNoPartitionHasTwoReadersThoughMembersSubscribeWhileTheyTakeAssignments(t *testing.T) {
+	settleCrowds(t, true, revocationPatience-ConsumerHeartbeatInterval+droppedPatience)
+}
+
+func settleCrowds(t *testing.T, hasty bool, limit time.Duration) {
+	const seeds = 8000
 	for seed := range uint64(seeds) {
-		w := &crowd{rig: newRig(t), random: rand.New(rand.NewPCG(seed, 0))}
+		w := &crowd{rig: newRig(t), random: rand.New(rand.NewPCG(seed, 0)), hasty: hasty}
 		w.topics.create("refunds", 2)
 		faults, quarter := seed%2 == 1, seed/(seeds/4)
 		w.topicsChange, w.abandons = quarter%2 == 1, quarter >= 2

@@ -7,16 +7,12 @@ import (
 	"driftlog/test/known"
 )
 
-// The first member has begun on its assignment, which its application will take when it next polls. After an error it says what it owns so far.
-func TestAPartitionThatAMemberIsAboutToTakeGoesToNoOtherThoughItSubscribesAnew(t *testing.T) {
+// The first member has begun on its assignment, which its application will take when it next polls.
+func TestAPartitionThatAMemberIsAboutToTakeGoesToNoOtherThoughItSubscribesAnewAndIsSlowToPoll(t *testing.T) {
 	r := newRig(t)
-	a, b := r.newReader("a"), r.newReader("b")
-	a.Generation = answer(r, a.send()).Epoch
-	b.beat()
-	r.takeOver()
-	request := a.request()
-	request.Topics = []string{"refunds"}
-	answer(r, r.ConsumerHeartbeat(request))
+	a, b := r.dropWhileTaking(true)
+	r.pass(droppedPatience)
+	answer(r, a.sendAfterDropping())
 	if given := b.beat(); given > 0 {
 		known.Shows(t, "taken-while-subscribing", "the other is given %d", given)
 	}
