@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"cmp"
 	"slices"
 	"sync"
 	"time"
@@ -21,6 +22,8 @@ type Departures struct {
 	shards [format.Shards]time.Time
 	// partitions are oldest first.
 	partitions []departure
+	// came has since when each broker has been one without a break.
+	came map[format.NodeID]time.Time
 }
 
 type departure struct {
@@ -46,6 +49,22 @@ func (d *Departures) PartitionJustLeft(p format.Partition) bool {
 	})
 }
 
+// BrokerCameSince reports whether Metadata may have lacked a node at that time or later.
+func (d *Departures) BrokerCameSince(id format.NodeID, since time.Time) bool {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	came, listed := d.came[id]
+	return !listed || !came.Before(since)
+}
+
+func (d *Departures) noteBrokers(brokers []*format.Statement, now time.Time) {
+	came := make(map[format.NodeID]time.Time, len(brokers))
+	for _, broker := range brokers {
+		came[broker.ID] = cmp.Or(d.came[broker.ID], now)
+	}
+	d.came = came
+}
+
 func (d *Departures) forget(now time.Time) {
 	d.partitions = slices.DeleteFunc(d.partitions, func(left departure) bool { return now.Sub(left.at) > partitionMemory })
 }
@@ -53,6 +72,7 @@ func (d *Departures) forget(now time.Time) {
 func (d *Departures) note(last, next *routing.View, now time.Time) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
+	d.noteBrokers(next.Brokers, now)
 	joins := next.Joined && !d.joined
 	if d.forget(now); joins {
 		d.joined, d.partitions = true, append(d.partitions, departure{now, next.Places})

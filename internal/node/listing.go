@@ -26,6 +26,8 @@ const (
 	groupListingLife = time.Minute
 	// idListingLife is shorter, since Java's listing of transactions fails where that of groups has a name twice.
 	idListingLife = 3 * time.Second
+	// brokersLife is three times as long as a stock librdkafka goes without Metadata.
+	brokersLife = 15 * time.Minute
 )
 
 var errShardUnlisted = errors.New("some shard has no coordinator that clients would ask")
@@ -38,7 +40,9 @@ var errShardUnlisted = errors.New("some shard has no coordinator that clients wo
 //
 // A shard that has left this node since the listing began may be in no other answer. A client that removes
 // repeated names gets that too. So does one with [shard.KeepsNames] if it left just now, since a refusal
-// would not make it ask the others again. Any other is refused. See journal/bugs/partial-listings.md.
+// would not make it ask the others again. Any other is refused.
+//
+// A client with [shard.AsksOldBrokers] also gets the shards of the nodes that it may not have heard of. See journal/bugs/partial-listings.md.
 type lister struct {
 	node *Node
 	// life is how long ago a listing may have begun, for a [shard.Repeater].
@@ -78,13 +82,14 @@ func (l *lister) pick(ctx context.Context, from shard.Repeater, list func([]form
 	now, err := l.confirm(ctx, arrival.Brokers)
 	if err == nil {
 		var listed []format.Shard
-		for shard, id := range now {
-			left := id != arrival.Self.ID && l.node.cluster.Departures.ShardLeftSince(format.Shard(shard), since)
+		for i, id := range now {
+			left := id != arrival.Self.ID && l.node.cluster.Departures.ShardLeftSince(format.Shard(i), since)
 			if left && from == 0 {
 				return errShardUnlisted
 			}
-			if id == arrival.Self.ID || left || repeated && id != began[shard] {
-				listed = append(listed, format.Shard(shard))
+			unheardOf := from&shard.AsksOldBrokers != 0 && l.node.cluster.Departures.BrokerCameSince(id, time.Now().Add(-brokersLife))
+			if id == arrival.Self.ID || left || unheardOf || repeated && id != began[i] {
+				listed = append(listed, format.Shard(i))
 			}
 		}
 		err = list(listed)

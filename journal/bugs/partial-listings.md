@@ -42,15 +42,36 @@ One node answered while all was well, a shard then moved to it, and the shard's 
 
 An independent test of groups restarted a node. For over a minute, a plain ListGroups by franz-go 1.18.1 then had 60 or more entries for 30 groups. We had assumed that every release removes repeats. 1.21.7 does, and 1.20.7 does not.
 
-A release before 1.21.7 now gets only the shards that left in the last 250 ms. In that time it can still have a name twice, which kadm removes. Leaving them out, or refusing, could give it a short list, which is worse.
+A release before 1.21.7 now gets only the shards that left in the last 250 ms. Leaving them out, or a refusal that it retries, could give it a short list.
 One that tells no release is taken for a new one. `TestAnOldFranzGoIsToldOfNoGroupTwiceAfterARestart` failed before.
+
+That still gave it a name twice in those 250 ms, and for 10 s after a killed node's restart. A node that would tell it of another's name now answers UNKNOWN_SERVER_ERROR, which it does not retry, so the call fails.
+`TestAnOldFranzGoIsToldOfNoNameTwiceJustAfterAKilledNodeIsRestarted` had 32 entries for 16 names before. The cost falls on kadm, which removes repeats and had a right answer then. A node cannot tell who calls.
+
+## A node that librdkafka has not heard of
+
+Some clients ask the brokers of their last Metadata, which may be minutes old. By their sources:
+
+| client | its brokers | repeated names |
+|---|---|---|
+| librdkafka's ListConsumerGroups | up to 5 minutes old | removed from 2.14.2 |
+| its deprecated `list_groups`, KafkaJS, aiokafka | asked for first | kept, but for aiokafka |
+| kafka-python | up to 5 minutes old | kept |
+| kafka-go | a few seconds old | kept |
+| Sarama | up to 10 minutes old | removed by `ClusterAdmin`, and kept by programs that ask each `Broker` |
+
+**The fix,** for librdkafka from 2.14.2: a node also lists the shards of any node that has joined its brokers in the last 15 minutes, and those that have left it in the last minute. The deprecated call is told apart by its version 0.
+`TestLibrdkafkasListingHasTheGroupsOfANodeThatItHasNotHeardOf` had a short list before. For those 15 minutes each node's answer may be as large as the whole list.
 
 ## What is left
 
 `moved-while-listed` is left for a client that keeps repeated names, and asks only the brokers of an old Metadata or asks one of them late.
 
 No answer is right for such a client. ListGroups does not say which brokers are being asked. Take nodes A and B, and a new node C that coordinates a group. One client asks A and B, and another all three.
-The first needs A or B to list the group. The second needs C not to, or it has the group twice. So the lists could not follow the coordinators. Two ways out were weighed, and not built:
+The first needs A or B to list the group. The second needs C not to, or it has the group twice. And whatever refuses the first refuses the second.
 
-- A and B refuse for as long as Metadata may be old. That is ten minutes for Sarama, after every new node, for sound requests too.
-- The oldest node lists everything. Then a client whose Metadata is from a moment when that node was out of the brokers gets an empty list, which is worse. Tools would also show that node as every group's coordinator.
+- **Tried, and failed:** A and B refuse such clients for ten minutes after a node has come. No list is then short. But every listing fails for that long after any start, restart or new node, on a quiet cluster and with fresh Metadata.
+  `TestAClusterThatHasJustGrownListsEachGroupOnceToAClientThatKeepsRepeatedNames` failed.
+- Nodes could record when each client last got Metadata, and ask each other before they refuse. They know a client only by its host and `client.id`, which a program's producers and consumers share with its admin client by default, so one of those would vouch for it.
+  And librdkafka and Sarama also learn of nodes from FindCoordinator, and a record dies with its node. Each such gap refuses a sound listing on a quiet cluster. It needs a new request between nodes, and was not built.
+- The oldest node could list everything. Then a client whose Metadata is from a moment when that node was out of the brokers gets an empty list, which is worse. Tools would also show that node as every group's coordinator.

@@ -21,3 +21,11 @@ That costs 6 s of errors after each move or start. A client that asks the nodes 
 
 **A wrong step.** The wait first dropped its error whoever came to own the partition. An independent test then got 8 of 12 partitions with no error, in all 15 calls that waited, when a node lost the store.
 The error now stays if the partition goes to another node (`TestLogDirsFailIfAnAwaitedPartitionGoesToAnotherNode`).
+
+## After a pause
+
+An independent test once got 16 entries for 12 partitions. In virtual time, a pause of a second does that to every call that is made during it.
+The node woke with a view in which it still owned its lane, and the lane's replica gave the sizes. The successor had listed the same partitions.
+
+A node now lets a second pass after any stall before it answers, and checks that it still owns each partition once it has the size. It gives the error to a request from before a pause, since the other answers are old by then.
+`TestLogDirsHaveNoPartitionTwiceThoughANodeIsPaused` failed before. The cost is that second, and that error.

@@ -15,6 +15,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kgo"
 	"github.com/twmb/franz-go/pkg/kmsg"
+	"github.com/twmb/franz-go/pkg/kversion"
 
 	"driftlog/test/known"
 	"driftlog/test/virtual"
@@ -195,7 +196,7 @@ func TestAnOldFranzGoIsToldOfNoGroupTwiceAfterARestart(t *testing.T) {
 		total := 0
 		for _, n := range c.Nodes() {
 			listed := map[string]bool{}
-			listAt(t, c, c.Client(kgo.SeedBrokers(n.Address), kgo.SoftwareNameAndVersion("kgo", "v1.18.1")).SeedBrokers()[0], listed)
+			listAt(t, c, c.Client(kgo.SeedBrokers(n.Address), asOldFranzGo).SeedBrokers()[0], listed)
 			total += len(listed)
 		}
 		if total != listedNames {
@@ -204,18 +205,38 @@ func TestAnOldFranzGoIsToldOfNoGroupTwiceAfterARestart(t *testing.T) {
 	})
 }
 
-// Sarama, kafka-python and librdkafka ask the brokers of their last Metadata, which may be minutes old.
+// listWithoutNewcomer asks the brokers of a Metadata that is 90 s old, as Sarama, kafka-python and librdkafka may.
+func listWithoutNewcomer(t *testing.T, c *virtual.Cluster, software kgo.Opt) (listed map[string]bool, newcomer *virtual.Node) {
+	startListed(t, c)
+	c.Nodes()[0].Stop()
+	former := c.Nodes()
+	newcomer = c.Start(1)[0]
+	time.Sleep(90 * time.Second) // after two minutes, idle lanes merge
+	listed = map[string]bool{}
+	for _, n := range former {
+		listAt(t, c, c.Client(kgo.SeedBrokers(n.Address), software).SeedBrokers()[0], listed)
+	}
+	return listed, newcomer
+}
+
+func TestLibrdkafkasListingHasTheGroupsOfANodeThatItHasNotHeardOf(t *testing.T) {
+	virtual.Run(t, func(t *testing.T, c *virtual.Cluster) {
+		if listed, _ := listWithoutNewcomer(t, c, asLibrdkafka); len(listed) != listedNames {
+			t.Errorf("the two lists have %d groups of %d", len(listed), listedNames)
+		}
+		if entries := entriesFor(t, c, asLibrdkafka, kgo.MaxVersions(kversion.V0_10_0())); entries != listedNames {
+			t.Errorf("its deprecated call, which keeps repeated names, has %d entries for %d groups", entries, listedNames)
+		}
+		time.Sleep(15 * time.Minute)
+		if entries := entriesFor(t, c, asLibrdkafka); entries != listedNames {
+			t.Errorf("with no new node, the lists have %d entries for %d groups", entries, listedNames)
+		}
+	})
+}
+
 func TestAListingHasTheGroupsOfANodeThatItsClientHasNotHeardOf(t *testing.T) {
 	virtual.Run(t, func(t *testing.T, c *virtual.Cluster) {
-		startListed(t, c)
-		c.Nodes()[0].Stop()
-		former := c.Nodes()
-		newcomer := c.Start(1)[0]
-		time.Sleep(time.Minute)
-		listed := map[string]bool{}
-		for _, n := range former {
-			listAt(t, c, c.Client(kgo.SeedBrokers(n.Address), asLibrdkafka).SeedBrokers()[0], listed)
-		}
+		listed, newcomer := listWithoutNewcomer(t, c, asOlderLibrdkafka)
 		if len(listed) < listedNames {
 			known.Shows(t, "moved-while-listed", "the two lists have %d groups of %d", len(listed), listedNames)
 		}
@@ -225,7 +246,36 @@ func TestAListingHasTheGroupsOfANodeThatItsClientHasNotHeardOf(t *testing.T) {
 	})
 }
 
-var asLibrdkafka = kgo.SoftwareNameAndVersion("librdkafka", "2.16.1")
+func TestAClusterThatHasJustGrownListsEachGroupOnceToAClientThatKeepsRepeatedNames(t *testing.T) {
+	virtual.Run(t, func(t *testing.T, c *virtual.Cluster) {
+		startListed(t, c)
+		time.Sleep(time.Minute)
+		for _, software := range []kgo.Opt{asOlderLibrdkafka, asOldFranzGo, kgo.SoftwareNameAndVersion("kafka-python", "3.0.13")} {
+			if entries := entriesFor(t, c, software); entries != listedNames {
+				t.Errorf("the lists have %d entries for %d groups", entries, listedNames)
+			}
+		}
+	})
+}
+
+// entriesFor adds up the lengths of all nodes' lists. None may refuse.
+func entriesFor(t *testing.T, c *virtual.Cluster, options ...kgo.Opt) (entries int) {
+	for _, n := range c.Nodes() {
+		resp, err := kmsg.NewPtrListGroupsRequest().RequestWith(t.Context(), c.Client(append(options, kgo.SeedBrokers(n.Address))...).SeedBrokers()[0])
+		if err != nil || resp.ErrorCode != 0 {
+			t.Fatalf("it got %+v, %v", resp, err)
+		}
+		entries += len(resp.Groups)
+	}
+	return entries
+}
+
+var (
+	asLibrdkafka = kgo.SoftwareNameAndVersion("librdkafka", "2.16.1")
+	// These two keep the names that several nodes list.
+	asOlderLibrdkafka = kgo.SoftwareNameAndVersion("librdkafka", "2.14.1")
+	asOldFranzGo      = kgo.SoftwareNameAndVersion("kgo", "v1.18.1")
+)
 
 // askThroughMoves asks three nodes again and again while lanes move to the newest. Each is asked a little after the last.
 // ask returns names, or false for an error. If no node gives one, the names must come to want.
@@ -242,7 +292,7 @@ func askThroughMoves(t *testing.T, c *virtual.Cluster, want int, apart time.Dura
 			var askers sync.WaitGroup
 			for i, n := range nodes {
 				askers.Go(func() {
-					client := c.Client(kgo.SeedBrokers(n.Address), asLibrdkafka)
+					client := c.Client(kgo.SeedBrokers(n.Address), asOlderLibrdkafka)
 					defer client.Close()
 					names[i], answered[i] = ask(client.SeedBrokers()[0])
 				})

@@ -16,6 +16,9 @@ func (c *Coordinator) ListExtent() (e Extent) {
 	return e
 }
 
+// BytesElsewhere is roughly what other nodes' groups take, of which this node knows no more.
+func (c *Coordinator) BytesElsewhere() int { return c.machines.BytesElsewhere() }
+
 func (e *Extent) addGroups(m *machine) {
 	for name, g := range m.groups {
 		e.Items, e.Bytes = e.Items+1, e.Bytes+len(name)+len(g.membership.listing().ProtocolType)

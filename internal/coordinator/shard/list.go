@@ -6,11 +6,16 @@ import (
 	"driftlog/internal/format"
 )
 
-// A Repeater is the connection of a client that repeats a failed listing at that broker alone. It is 0 for any other client.
+// A Repeater is the connection of a client that repeats a failed listing at that broker alone, or removes repeated names. It is 0 for any other client.
 type Repeater uint64
 
-// KeepsNames is set in the [Repeater] of a client that joins the brokers' lists without comparing names.
-const KeepsNames Repeater = 1 << 63
+// These bits of a [Repeater] tell of its client.
+const (
+	// KeepsNames says that it joins the brokers' lists without comparing names.
+	KeepsNames Repeater = 1 << 63
+	// AsksOldBrokers says that it asks the brokers of its last Metadata, however old that is.
+	AsksOldBrokers Repeater = 1 << 62
+)
 
 // A Lister picks the shards of this node's answer to a listing, and calls list with them. It fails instead
 // if the nodes' answers might not add up to all.

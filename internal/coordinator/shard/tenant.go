@@ -147,3 +147,6 @@ func (p Pending[Answer]) WaitUntil(stop <-chan struct{}, stopped *kerr.Error) (a
 	}
 	return reply.Answer.(Answer), nil
 }
+
+// BytesElsewhere is roughly what all tenants take in other hosts' shards.
+func (ms Machines[M]) BytesElsewhere() int { return ms.host.room.bytesElsewhere() }

@@ -12,18 +12,27 @@ import (
 
 	"driftlog/internal/auth"
 	"driftlog/internal/coordinator/shard"
+	"driftlog/internal/kafka/compat"
 )
 
-func (s *Server) weighGroups(*call, *kmsg.ListGroupsRequest) int {
+func (s *Server) weighGroups(c *call, req *kmsg.ListGroupsRequest) (bytes int) {
+	if c.conn.client.MergesOldBrokersGroups(req.Version) {
+		bytes = s.upToRoom(s.config.Groups.BytesElsewhere())
+	}
 	groups := s.config.Groups.ListExtent()
-	return weightOf(groups.Items, groups.Bytes)
+	return max(bytes, weightOf(groups.Items, groups.Bytes))
 }
 
 func (s *Server) listGroups(ctx context.Context, req *kmsg.ListGroupsRequest) kmsg.Response {
-	listings, err := callOf(ctx).groups().List(ctx, callOf(ctx).repeater())
+	c := callOf(ctx)
+	from := c.repeater()
+	if c.conn.client.MergesOldBrokersGroups(req.Version) {
+		from = c.connectionAsRepeater() | shard.AsksOldBrokers
+	}
+	listings, err := c.groups().List(ctx, from)
 	if err != nil {
-		if c := callOf(ctx).conn; c.client.MayIgnoreListingError() {
-			c.Drop("groups cannot be listed")
+		if c.conn.client.MayIgnoreListingError() {
+			c.conn.Drop("groups cannot be listed")
 		}
 		// Clients retry a listing on this code, and not on NOT_COORDINATOR.
 		return &kmsg.ListGroupsResponse{ErrorCode: kerr.CoordinatorLoadInProgress.Code}
@@ -38,18 +47,32 @@ func (s *Server) listGroups(ctx context.Context, req *kmsg.ListGroupsRequest) km
 			})
 		}
 	}
+	elsewhere := func(g kmsg.ListGroupsResponseGroup) bool { return s.coordinatedElsewhere(ctx, g.Group) }
+	if c.conn.client.AppendsListings() && slices.ContainsFunc(resp.Groups, elsewhere) {
+		return &kmsg.ListGroupsResponse{ErrorCode: compat.CodeListAnew}
+	}
 	return resp
+}
+
+// coordinatedElsewhere is true of a name that another node may list too.
+func (s *Server) coordinatedElsewhere(ctx context.Context, name string) bool {
+	named, _ := s.backend.Coordinators.Coordinator(ctx, name)
+	return named.ID != s.backend.Routes.Self().ID
 }
 
 // repeater is for a [shard.Lister].
 func (c *call) repeater() shard.Repeater {
 	switch {
 	case c.conn.client.AppendsListings():
-		return shard.Repeater(c.conn.id) | shard.KeepsNames
+		return c.connectionAsRepeater() | shard.KeepsNames
 	case c.conn.client.RepeatsListings():
-		return shard.Repeater(c.conn.id) &^ shard.KeepsNames // the id is random
+		return c.connectionAsRepeater()
 	}
 	return 0
+}
+
+func (c *call) connectionAsRepeater() shard.Repeater {
+	return shard.Repeater(c.conn.id) &^ (shard.KeepsNames | shard.AsksOldBrokers) // the id is random
 }
 
 func passesFilter(filter []string, value string) bool {

@@ -6,6 +6,7 @@ package api
 import (
 	"context"
 	"slices"
+	"time"
 
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
@@ -16,7 +17,11 @@ import (
 	"driftlog/internal/timing"
 )
 
-const logDirName = "/store"
+const (
+	logDirName = "/store"
+	// catchingUp is how long a node that has stalled takes to hear which of its lanes have been taken over.
+	catchingUp = time.Second
+)
 
 func (s *Server) weighLogDirs(_ *call, req *kmsg.DescribeLogDirsRequest) (bytes int) {
 	if req.Topics == nil {
@@ -32,6 +37,7 @@ func (s *Server) describeLogDirs(ctx context.Context, req *kmsg.DescribeLogDirsR
 	if denied != nil {
 		return &kmsg.DescribeLogDirsResponse{ErrorCode: errClusterDenied.Code}
 	}
+	sleep(ctx, time.Until(s.config.Pauses.StalledAt().Add(catchingUp)))
 	awaited := map[format.Partition]bool{}
 	dir := s.logDir(ctx, finder, req, awaited)
 	for dir.ErrorCode != 0 { // a partition may be changing hands, or its topic be new or just deleted
@@ -39,6 +45,9 @@ func (s *Server) describeLogDirs(ctx context.Context, req *kmsg.DescribeLogDirsR
 			break
 		}
 		dir = s.logDir(ctx, finder, req, awaited)
+	}
+	if s.config.Pauses.PausedSince(callOf(ctx).Age().NotBefore) { // the other nodes' answers are from long ago
+		dir.ErrorCode = kerr.KafkaStorageError.Code
 	}
 	return &kmsg.DescribeLogDirsResponse{Dirs: []kmsg.DescribeLogDirsResponseDir{dir}}
 }
@@ -65,7 +74,7 @@ func (s *Server) logDir(ctx context.Context, finder *topicFinder, req *kmsg.Desc
 				continue
 			}
 			questions.ask(topic.Name, index, size, func(answer lane.Lookup, code int16) {
-				if code != 0 {
+				if code != 0 || !s.owns(p) { // a replica answers for a lane that has been lost
 					dir.ErrorCode, awaited[p] = kerr.KafkaStorageError.Code, true
 					return
 				}

@@ -51,12 +51,9 @@ func (s *Server) listTransactions(ctx context.Context, req *kmsg.ListTransaction
 			return resp
 		}
 	}
-	elsewhere := func(l transaction.Listing) bool {
-		named, _ := s.backend.Coordinators.Coordinator(ctx, l.ID)
-		return named.ID != s.backend.Routes.Self().ID
-	}
-	if connOf(ctx).client.KeepsRepeatedIDs() && slices.ContainsFunc(listings, elsewhere) {
-		return &kmsg.ListTransactionsResponse{ErrorCode: kerr.CoordinatorNotAvailable.Code}
+	elsewhere := func(l transaction.Listing) bool { return s.coordinatedElsewhere(ctx, l.ID) }
+	if code := connOf(ctx).client.RepeatedIDsCode(); code != 0 && slices.ContainsFunc(listings, elsewhere) {
+		return &kmsg.ListTransactionsResponse{ErrorCode: code}
 	}
 	for _, l := range listings {
 		resp.TransactionStates = append(resp.TransactionStates, kmsg.ListTransactionsResponseTransactionState{

@@ -45,6 +45,12 @@ func (c *Conn) RepeatsListings() bool { return c.repeatsListings.Load() }
 // AppendsListings is true of a franz-go that joins the brokers' lists without comparing names.
 func (c *Conn) AppendsListings() bool { return c.appendsListings.Load() }
 
+// MergesOldBrokersGroups is true of a librdkafka that asks the brokers of its last Metadata for their groups, and removes repeated names.
+// Its deprecated call keeps them. That one asks for Metadata first, and is known by its version of ListGroups.
+func (c *Conn) MergesOldBrokersGroups(version int16) bool {
+	return version > 0 && c.Gets(NewcomersGroups)
+}
+
 // NoteCommittedEpoch is for a commit that has a leader epoch.
 func (c *Conn) NoteCommittedEpoch() { c.ownEpochs.Store(true) }
 
@@ -95,8 +101,19 @@ func (c *Conn) CommitTopicCode(code int16, generation int32) (_ int16, unlessOut
 	return kerr.UnknownTopicOrPartition.Code, true
 }
 
-// KeepsRepeatedIDs is true of a client that joins the brokers' lists of transactions without comparing ids.
-func (c *Conn) KeepsRepeatedIDs() bool { return c.Gets(ListedOnce) }
+// CodeListAnew fails a listing of franz-go's. It would repeat any fitter code at one broker, and keep the others' answers.
+var CodeListAnew = kerr.UnknownServerError.Code
+
+// RepeatedIDsCode fails the call of a client that joins the brokers' lists of transactions without comparing ids. It is 0 for any other.
+func (c *Conn) RepeatedIDsCode() int16 {
+	switch {
+	case c.AppendsListings():
+		return CodeListAnew
+	case c.Gets(ListedOnce):
+		return kerr.CoordinatorNotAvailable.Code
+	}
+	return 0
+}
 
 // FailsOnNullNames is true of a client whose Metadata must name even a topic that is not known.
 func (c *Conn) FailsOnNullNames() bool { return c.Gets(NoNullNames) }

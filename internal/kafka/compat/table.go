@@ -49,6 +49,7 @@ const (
 	RepeatDescribe
 	DeletedTopicCommits
 	ListedOnce
+	NewcomersGroups
 	NoNullNames
 	TextInCommits
 	WholeTopics
@@ -126,6 +127,12 @@ var table = []workaround{
 		problem: "`listTransactions` shows an id once for each node that tells of it, and two may do so just after a fault or a restart.",
 		remedy:  "A node that would tell of another's id answers COORDINATOR_NOT_AVAILABLE, which fails the call. List again.",
 		code:    "kafka/api/66_list_transactions.go", journal: "bugs/listed-twice.md",
+	},
+	{
+		name: "newcomers-groups", member: NewcomersGroups, affects: []releases{librdkafka.from("2.14.2")},
+		problem: "ListConsumerGroups asks only the brokers of the last Metadata, so it misses the groups of a node that has come since. Earlier releases do too, but would show a group once for each node that tells of it.",
+		remedy:  "For 15 minutes after a node has come, the others list its groups too.",
+		code:    "node/listing.go", journal: "bugs/partial-listings.md",
 	},
 	{
 		name: "no-null-names", member: NoNullNames, affects: []releases{java.all()},
