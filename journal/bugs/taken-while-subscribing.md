@@ -19,6 +19,7 @@ The random orders found two faults in the first version.
 
 **The tests.** `TestAPartitionThatAMemberIsAboutToTakeGoesToNoOtherThoughItSubscribesAnew` failed before. `TestNoPartitionHasTwoReadersThoughMembersSubscribeWhileTheyTakeAssignments` has the random orders, and 160,000 seeds have passed.
 `TestAMemberIsNotMadeToClaimATopicThatItHasStoppedReading` wanted the partitions freed by the very heartbeat that is in doubt. It now wants that at the acknowledgement.
+In a trial of 70 s on real processes, four Java members and four of librdkafka changed topics every few seconds while a node was killed every 5 s. No partition had two holders, and the groups settled in 2 and 5 s. The old build was not tried.
 
 **The cost.** If a client never began on those partitions, and so sees no change, they wait for 8 s and two heartbeats. So do those of its new topics. Otherwise they wait for one acknowledgement.
 
