@@ -125,9 +125,11 @@ func (c *conditions) healthy(node string, during span) bool {
 // readable says that the store answered reads in its usual time, and that a node that had been
 // running for a while was healthy. Whatever happened to the others, and to puts, is no excuse.
 func (c *conditions) readable(e history.Entry, during span) bool {
-	return !e.Young && c.healthy(e.Node, during) && !c.any(during, func(f *fault) bool {
-		return f.node == "" && f.effect != history.PeerCut && !f.readsWell
-	})
+	return !e.Young && c.healthy(e.Node, during) && !c.any(during, (*fault).stopsAllReads)
+}
+
+func (f *fault) stopsAllReads() bool {
+	return f.node == "" && f.effect != history.PeerCut && !f.readsWell
 }
 
 // noWayToCoordinator says that a member may have had every connection refused: no node was left, or

@@ -41,7 +41,7 @@ func (d *deliveries) sampled(e history.Entry) {
 }
 
 func (c *checker) checkDeliveries() {
-	frozenOut, explanations := c.waitsOnFrozenNodes(), map[string][]explanation{}
+	frozenOut, loaded, explanations := c.waitsOnFrozenNodes(), span{c.loadedAt, c.lastAck()}, map[string][]explanation{}
 	for group := range c.drained {
 		explanations[group] = c.explanationsFor(group)
 	}
@@ -51,6 +51,7 @@ func (c *checker) checkDeliveries() {
 		if !strings.HasPrefix(key.group, history.SteadyPrefix) || !c.drained[key.group] {
 			continue // the audit also asks about groups that the run did not have
 		}
+		c.report.Excused.add(loaded, merged(slices.Concat(c.conditions.unpromised(), frozenOut[key])), explanations[key.group])
 		p := c.partition(history.Entry{Topic: history.Main, Partition: key.partition})
 		for offset, cell := range p.cells {
 			if sent := c.event(cell.event); sent != nil && sent.ackedAt > c.loadedAt {
@@ -82,6 +83,7 @@ func (c *checker) checkDelivery(key groupKey, offset int, took span, frozenOut [
 	}
 	about := history.Entry{At: took.to, Client: "group " + key.group}
 	bug, unexplained := c.lateBy(took, explanations)
+	c.report.Excused.MostLeft = max(c.report.Excused.MostLeft, explanations[len(explanations)-1].leave(took))
 	if bug == "" {
 		about.Text = fmt.Sprintf("No known cause explains %v of that.", unexplained.Round(time.Millisecond))
 	}

@@ -3,6 +3,7 @@ package check
 import (
 	"net/http"
 	"slices"
+	"strings"
 	"testing"
 
 	"driftlog/test/chaos/history"
@@ -182,5 +183,27 @@ func TestAKillExplainsOnlyTheTimeOfATakeover(t *testing.T) {
 		if named := report.Promises[DeliveredInTime].Breaches[lateAfterAKill] != nil; named != c.expected || failsFor(report, DeliveredInTime) == c.expected {
 			t.Errorf("%s, and yet:\n%s", name, text(report))
 		}
+	}
+}
+
+func TestTheExcusedShareCountsEachPromisedSecondOnce(t *testing.T) {
+	var x Excused
+	run, outage := span{0, s(110)}, setbacks{{0, s(10)}}
+	x.add(run, outage, []explanation{{lateDelivery, setbacks{{0, s(30)}}}, {heldForAnOwner, setbacks{{0, s(35)}, {s(105), s(200)}}}})
+	x.add(run, outage, nil)
+	var printed strings.Builder
+	x.write(&printed)
+	for _, want := range []string{"220 partition-seconds, of which 9.1%", "excuse 15.0% of the rest", "late-delivery 10.0%", "held-for-an-owner 5.0%"} {
+		if !strings.Contains(printed.String(), want) {
+			t.Errorf("%q is not in:\n%s", want, &printed)
+		}
+	}
+}
+
+func TestATimeCountsAsExcusedThoughNoEventWasLate(t *testing.T) {
+	h := soundStory()
+	h.add(asksAFrozenNode...)
+	if report := h.judge(t); report.Excused.ByBug[lateDelivery] != s(4) || !strings.Contains(text(report), "open bugs excuse") {
+		t.Errorf("a wait of 2 s had as long again to catch up, and yet %v:\n%s", report.Excused, text(report))
 	}
 }

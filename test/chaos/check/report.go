@@ -116,6 +116,7 @@ type Report struct {
 	LongestWait, SlowestReadable time.Duration
 	// SlowestDelivery is the longest that a live group waited for an acknowledged event, whatever the conditions.
 	SlowestDelivery time.Duration
+	Excused         Excused
 	// SlowestInherited is the longest that a dead member's partition went unread after its session.
 	SlowestInherited time.Duration
 	// SlowestRerouted is the longest that the partitions of a node cut off from clients went unserved.
@@ -169,6 +170,7 @@ func (r *Report) Write(w io.Writer) {
 	fmt.Fprintf(w, "a dead member's partitions were read again at most %v after its session\n", r.SlowestInherited.Round(time.Millisecond))
 	fmt.Fprintf(w, "a node's partitions were served again at most %v after its clients were cut off or its segments stopped landing\n", r.SlowestRerouted.Round(time.Millisecond))
 	fmt.Fprintf(w, "live groups got every event at most %v after its ack, whatever the faults\n", r.SlowestDelivery.Round(time.Millisecond))
+	r.Excused.write(w)
 	fmt.Fprintf(w, "longest wait for an ack %v, slowest to be readable %v, most memory %d MiB, expiry seen: %v\n\n",
 		r.LongestWait.Round(time.Millisecond), r.SlowestReadable.Round(time.Millisecond), r.PeakResidentBytes>>20, r.SawExpiry)
 
