@@ -24,3 +24,9 @@ The history has only waits of 600 ms or more, so it shows that twice, and not in
 
 A heartbeat or commit that has waited 0.5 s now gets COORDINATOR_NOT_AVAILABLE as soon as an OffsetForLeaderEpoch is behind it. That is from the work that was set aside, which has [the figures](../set-aside/additions.md#making-way).
 Without it the check in `TestACommitThatCannotBeStoredMakesWayForAConsumersCheckOfItsPosition` takes 3.5 s. The cost is a retry of that heartbeat or commit.
+
+## franz-go then rests for a second
+
+In a `make chaos-fresh` with seed 643679976, an owner's requests to the store took a second longer, and it gave its lanes up. A member's OffsetForLeaderEpoch timed out there at 844.67 s.
+Its next, at a sound node, stood behind a commit, and ended with that commit's timeout at 846.09 s. The member asked for Metadata 1.00 s later, and fetched at 847.36 s. The event took 3.16 s.
+So each check that is lost costs its own wait, and then franz-go's fixed second before it tries again.

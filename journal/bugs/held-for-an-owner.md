@@ -18,3 +18,13 @@ The check is still far narrower than at 7108f58, where any delay was expected. [
 
 A member now waits for its owner's confirmation only until its feed is 300 ms late, and not at all if the lane has no owner. That is from the work that was set aside, which has [the figures](../set-aside/additions.md#a-shorter-wait-for-a-failed-owner).
 `TestAQuestionWaitsForAnOwnerThatHasJustFailedOnlyUntilItsFeedIsLate` fails without it. The cost is an earlier look at the store.
+
+## A hold of 3.5 s
+
+[A narrower check](delivery-excuses-after-failures.md) found a sound node that held librdkafka's FindCoordinator for 3.5 s, and the Fetch behind it on the same connection. That history has it twice.
+Each lookup came within 20 ms of a failure. The first time, five nodes had failed, and the last lane was taken after 3.7 s. The second time, a node was isolated while the store was slow.
+
+A lookup that finds no owner waits 0.7 s, and is then given the node that it asked. But one that finds a silent owner [waits for the next](../../internal/kafka/routes/coordinators.go), for as long as any request may.
+`TestAFetchIsNotHeldBehindALookupOfACoordinatorThatHasJustFrozen` shows that, with a store that takes no puts. The histories do not say which node coordinated the group, so there it is inferred.
+
+Ending that wait 0.7 s after the owner is given up would take a few lines. It was not tried: the member would soon have to look again, and may then ask the frozen node, which [costs it its session](../sessions.md).
