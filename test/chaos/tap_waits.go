@@ -63,7 +63,7 @@ func (t *tap) recordTurns(client string) {
 	}
 }
 
-// recordFetchRefusal records the first error in an answer, if it has any. That is for whoever looks into a late delivery: it excuses none.
+// recordFetchRefusal records the first error in an answer, if it has any.
 func (t *tap) recordFetchRefusal(q question, response *kmsg.FetchResponse) {
 	code, refused := response.ErrorCode, []int32(nil)
 	for _, topic := range response.Topics {

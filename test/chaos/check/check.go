@@ -157,8 +157,13 @@ func (c *checker) takeNews(e history.Entry) {
 		c.report.Faults[e.Text]++
 		c.conditions.take(e)
 		c.seekers.take(c, e)
-	case history.Dialled, history.Requested, history.SeedSilent, history.Lapsed:
+	case history.Dialled, history.SeedSilent, history.Lapsed:
 		c.seekers.take(c, e)
+	case history.Requested:
+		c.seekers.take(c, e)
+		c.deliveries.redials.take(&c.conditions, e)
+	case history.FetchRefused, history.Turned:
+		c.deliveries.redials.take(&c.conditions, e)
 	case history.Healed, history.Starved:
 		c.conditions.take(e)
 	case history.Suspended:

@@ -21,6 +21,7 @@ type deliveries struct {
 	lives map[string]span
 	// waits are the consumers' long fetches, and keptWaiting their long requests of any kind.
 	waits, keptWaiting []history.Entry
+	redials            redials
 	// newOwnersAt has each takeover and move.
 	newOwnersAt []time.Duration
 	// These are by group: when a member lost its session, and each time from such a loss to the next assignment.
@@ -29,7 +30,7 @@ type deliveries struct {
 }
 
 func newDeliveries() deliveries {
-	return deliveries{groupOf: map[string]string{}, lives: map[string]span{}, lostAt: map[string]time.Duration{}, rejoins: map[string][]span{}}
+	return deliveries{groupOf: map[string]string{}, lives: map[string]span{}, lostAt: map[string]time.Duration{}, rejoins: map[string][]span{}, redials: newRedials()}
 }
 
 func (d *deliveries) sampled(e history.Entry) {
@@ -41,9 +42,9 @@ func (d *deliveries) sampled(e history.Entry) {
 }
 
 func (c *checker) checkDeliveries() {
-	frozenOut, loaded, explanations := c.waitsOnFrozenNodes(), span{c.loadedAt, c.lastAck()}, map[string][]explanation{}
+	frozenOut, loaded, ofGroups := c.waitsOnFrozenNodes(), span{c.loadedAt, c.lastAck()}, map[string][]explanation{}
 	for group := range c.drained {
-		explanations[group] = c.explanationsFor(group)
+		ofGroups[group] = c.explanationsFor(group)
 	}
 	for _, key := range slices.SortedFunc(maps.Keys(c.groups), func(a, b groupKey) int {
 		return cmp.Or(cmp.Compare(a.group, b.group), cmp.Compare(a.partition, b.partition))
@@ -51,12 +52,13 @@ func (c *checker) checkDeliveries() {
 		if !strings.HasPrefix(key.group, history.SteadyPrefix) || !c.drained[key.group] {
 			continue // the audit also asks about groups that the run did not have
 		}
-		c.report.Excused.add(loaded, merged(slices.Concat(c.conditions.unpromised(), frozenOut[key])), explanations[key.group])
+		explanations := c.deliveries.withRedials(key, ofGroups[key.group])
+		c.report.Excused.add(loaded, merged(slices.Concat(c.conditions.unpromised(), frozenOut[key])), explanations)
 		p := c.partition(history.Entry{Topic: history.Main, Partition: key.partition})
 		for offset, cell := range p.cells {
 			if sent := c.event(cell.event); sent != nil && sent.ackedAt > c.loadedAt {
 				took := span{sent.ackedAt, min(c.groups[key].delivered.passed(int64(offset)), c.report.Duration)}
-				c.checkDelivery(key, offset, took, frozenOut[key], explanations[key.group])
+				c.checkDelivery(key, offset, took, frozenOut[key], explanations)
 			}
 		}
 	}

@@ -203,7 +203,41 @@ func TestTheExcusedShareCountsEachPromisedSecondOnce(t *testing.T) {
 func TestATimeCountsAsExcusedThoughNoEventWasLate(t *testing.T) {
 	h := soundStory()
 	h.add(asksAFrozenNode...)
-	if report := h.judge(t); report.Excused.ByBug[lateDelivery] != s(4) || !strings.Contains(text(report), "open bugs excuse") {
-		t.Errorf("a wait of 2 s had as long again to catch up, and yet %v:\n%s", report.Excused, text(report))
+	if report := h.judge(t); report.Excused.ByBug[lateDelivery] != 3*s(4) || !strings.Contains(text(report), "open bugs excuse") {
+		t.Errorf("three partitions had a wait of 2 s and as long again to catch up, and yet %v:\n%s", report.Excused, text(report))
+	}
+}
+
+func TestOnlyAPartitionThatWaitedForLibrdkafkaToDialANodeAgainIsPutDownToItsBackoff(t *testing.T) {
+	for name, spoil := range map[string]func(story){
+		"":                                    func(story) {},
+		"the client is another library":       func(h story) { delete(h, "last request"); delete(h, "redial") },
+		"it was asking that node meanwhile":   func(h story) { h["last request"].At = s(3.5) },
+		"it dialled long before it fetched":   func(h story) { h["redial"].At = s(3) },
+		"the partition went to another node":  func(h story) { h["turn"].Node = "n3" },
+		"another partition went there":        func(h story) { h["turn"].Partition = 1 },
+		"another partition had been refused":  func(h story) { h["refusal"].Partitions = []int32{1} },
+		"it was refused only at the end":      func(h story) { h["refusal"].At = s(4.4) },
+		"it waited for longer than a backoff": func(h story) { h["refusal"].At = s(-5.5) },
+		"another node had been cut off":       func(h story) { h["cut"].Node = "n5" },
+		"that node had only been frozen":      func(h story) { h["cut"].Effect = history.Frozen },
+		"it had reached that node since":      func(h story) { h["last request"].At = s(-1) },
+		"the cut was long enough ago to forget": func(h story) {
+			h["last request"].At, h["cut"].Asked, h["cut"].At, h["mend"].Asked, h["mend"].At = s(-20.1), s(-20), s(-20), s(-18), s(-18)
+		},
+	} {
+		h := soundStory()
+		h.deliversLate()
+		h["last request"] = &history.Entry{Kind: history.Requested, At: s(-4.1), Client: "member", Node: "n4"}
+		h["cut"] = &history.Entry{Kind: history.Fault, Asked: s(-4), At: s(-4), ID: 3, Node: "n4", Effect: history.Isolated}
+		h["mend"] = &history.Entry{Kind: history.Healed, Asked: s(-2), At: s(-2), ID: 3}
+		h["refusal"] = &history.Entry{Kind: history.FetchRefused, At: s(1.9), Client: "member", Node: "n3", Partitions: []int32{0}}
+		h["redial"] = &history.Entry{Kind: history.Requested, At: s(4.8), Client: "member", Node: "n4"}
+		h["turn"] = &history.Entry{Kind: history.Turned, At: s(4.9), Client: "member", Node: "n4"}
+		spoil(h)
+		report := h.judge(t)
+		if named := report.Promises[DeliveredInTime].Breaches[librdkafkaBacksOff] != nil; named != (name == "") || failsFor(report, DeliveredInTime) == named {
+			t.Errorf("%s, and yet:\n%s", name, text(report))
+		}
 	}
 }

@@ -12,25 +12,27 @@ import (
 // counted and reported as any other. It fails only a strict run, for as long as test/known lists its bug.
 
 const (
-	lateDelivery      = "late-delivery"      // see late_delivery.go
-	behindAHeartbeat  = "behind-a-heartbeat" // likewise
-	heldForAnOwner    = "held-for-an-owner"  // likewise
-	lateAfterAKill    = "late-after-a-kill"  // likewise
-	namedWhileCut     = "named-while-cut"
-	namedWhileSlow    = "named-while-slow"
-	silentSeed        = "silent-seed"
-	refusedThenSilent = "refused-then-silent"
-	refusedAtAnAlias  = "refused-at-an-alias" // for this and the next two, see lookups.go
-	refusedTwice      = "refused-twice"
-	killedWhileAsked  = "killed-while-asked"
-	longJoin          = "long-join" // see mortals.go
+	lateDelivery       = "late-delivery"        // see late_delivery.go
+	behindAHeartbeat   = "behind-a-heartbeat"   // likewise
+	heldForAnOwner     = "held-for-an-owner"    // likewise
+	lateAfterAKill     = "late-after-a-kill"    // likewise
+	librdkafkaBacksOff = "librdkafka-backs-off" // see redials.go
+	namedWhileCut      = "named-while-cut"
+	namedWhileSlow     = "named-while-slow"
+	silentSeed         = "silent-seed"
+	refusedThenSilent  = "refused-then-silent"
+	refusedAtAnAlias   = "refused-at-an-alias" // for this and the next two, see lookups.go
+	refusedTwice       = "refused-twice"
+	killedWhileAsked   = "killed-while-asked"
+	longJoin           = "long-join" // see mortals.go
 )
 
 // expectedOf has the promise that each of those bugs breaks. In a group where a member is made to die, a
 // session that is lost as in lookups.go breaks LiveMembersStay instead.
 var expectedOf = map[string]Promise{
 	lateDelivery: DeliveredInTime, behindAHeartbeat: DeliveredInTime, heldForAnOwner: DeliveredInTime, lateAfterAKill: DeliveredInTime,
-	silentSeed: NoRebalance, refusedThenSilent: NoRebalance,
+	librdkafkaBacksOff: DeliveredInTime,
+	silentSeed:         NoRebalance, refusedThenSilent: NoRebalance,
 	refusedAtAnAlias: NoRebalance, refusedTwice: NoRebalance, killedWhileAsked: NoRebalance,
 	longJoin:      LiveMembersStay,
 	namedWhileCut: ReadableInTime, namedWhileSlow: ReadableInTime,
