@@ -65,10 +65,10 @@ func TestEveryEventOfAStampedBatchHasTheTimeOfItsAppend(t *testing.T) {
 	if b.SetMaxTimestamp(appended); !b.Intact() {
 		t.Error("it is not intact")
 	}
-	if event, found := batch.Search(b, 1, appended); !found || event.Offset != 1 || event.Timestamp != appended {
+	if event, found, err := batch.Search(b, 1, appended); err != nil || !found || event.Offset != 1 || event.Timestamp != appended {
 		t.Errorf("a search found %+v", event)
 	}
-	if _, found := batch.Search(b, 0, appended+1); found || batch.MaxTimestampFrom(b, 1) != appended || batch.Previews(nil, b, 2, 1, 100)[0].Timestamp != appended {
+	if _, found, err := batch.Search(b, 0, appended+1); err != nil || found || batch.MaxTimestampFrom(b, 1) != appended || batch.Previews(nil, b, 2, 1, 100)[0].Timestamp != appended {
 		t.Error("an event has its producer's time")
 	}
 }

@@ -15,6 +15,8 @@ const (
 	joinedBytes = 1000
 	// grownBytes is how much it lets a batch grow within the topic's limit, as one does whose offset deltas span a gap.
 	grownBytes = 32
+	// deltasGrowth is how much a record may have grown in a base. One that was let in must stay readable.
+	deltasGrowth = 2 * binary.MaxVarintLen64
 )
 
 // A Record is one event of a stored batch. Its memory is good only until the next is read.
@@ -37,8 +39,7 @@ func (b Batch) Each(from int64, visit func(*Record) (more bool)) error {
 	read := func(r *recordReader) error {
 		var record Record
 		var scratch []byte
-		// Its deltas may have grown in a base, and a record that was let in must stay readable.
-		maxBytes := r.maxBytes + 2*binary.MaxVarintLen64
+		maxBytes := r.maxBytes + deltasGrowth
 		for range b.Count() {
 			length := r.varint()
 			if r.position+length > maxBytes {
@@ -274,14 +275,12 @@ func (g *Gatherer) close() {
 	}
 	binary.BigEndian.PutUint32(g.open[lastDeltaAt:], uint32(g.Next-1-g.open.BaseOffset()))
 	binary.BigEndian.PutUint32(g.open[57:], g.count)
-	b := g.deflated(Levels{})
-	if len(b) > g.maxOpenBytes && g.count > 0 {
-		if g.Next-g.open.BaseOffset() > 1 {
-			g.split()
-			return
-		} else if harder := g.deflated(hardest); len(harder) < len(b) {
-			b = harder
-		}
+	b := g.deflated(Levels{}, g.maxOpenBytes)
+	if b == nil && g.count > 0 && g.Next-g.open.BaseOffset() > 1 {
+		g.split()
+		return
+	} else if b == nil {
+		b = g.deflated(hardest, math.MaxInt)
 	}
 	binary.BigEndian.PutUint32(b[8:], uint32(len(b)-lengthEnd))
 	b.seal()
@@ -312,15 +311,18 @@ func (g *Gatherer) split() {
 // hardest is for an event that is too large by itself at the usual level.
 var hardest = Levels{Gzip: 9, LZ4: 17, Zstd: widestZstdLevel}
 
-// deflated returns a copy of the open batch, with its records in its codec.
-func (g *Gatherer) deflated(levels Levels) Batch {
+// deflated returns a copy of the open batch, with its records in its codec, or nil if that would have more than maxBytes.
+func (g *Gatherer) deflated(levels Levels, maxBytes int) Batch {
 	b, large := g.open, cmp.Or(g.large, &Record{})
 	if b.Codec() == Uncompressed {
+		if len(b)+len(large.content) > maxBytes {
+			return nil
+		}
 		return slices.Concat(b, large.content)
 	}
 	d := deflaters.Get().(*deflater)
 	defer d.recycle()
-	d.output.bytes, d.output.maxBytes = append(d.output.bytes[:0], b[:HeaderBytes]...), math.MaxInt
+	d.output.bytes, d.output.maxBytes = append(d.output.bytes[:0], b[:HeaderBytes]...), maxBytes
 	sink := d.openFor(len(b)-HeaderBytes+large.contentBytes(), b.Codec(), levels[b.Codec()])
 	for some := range slices.Chunk(b[HeaderBytes:], inflateBufferBytes) {
 		_, _ = sink.Write(some) // only its output could fail it
@@ -328,6 +330,9 @@ func (g *Gatherer) deflated(levels Levels) Batch {
 	large.writeContent(sink)
 	if err := sink.Close(); err != nil {
 		panic("batch: a codec has failed in memory: " + err.Error())
+	}
+	if d.output.full {
+		return nil
 	}
 	return bytes.Clone(d.output.bytes)
 }

@@ -111,7 +111,7 @@ func TestSearchesAndPreviewsGoByOffsetsAndNotByCounts(t *testing.T) {
 		return true
 	})
 	b := g.Finish()[0]
-	event, _ := batch.Search(b, 12, 0)
+	event, _, _ := batch.Search(b, 12, 0)
 	previews := batch.Previews(nil, b, 12, 10, 100)
 	got := []any{tombstones, event, len(previews), previews[0].Offset, batch.MaxTimestampFrom(b, 14)}
 	if want := []any{[]int64{12}, batch.Event{Offset: 13, Timestamp: batchtest.FirstTimestamp + 3, LeaderEpoch: 10}, 1, int64(13), int64(math.MinInt64)}; !reflect.DeepEqual(got, want) {

@@ -38,19 +38,22 @@ const (
 // batch starts in the usual tier. The few that outgrow it start again in the large one, one at
 // a time, so that bombs queue behind each other and not in front of honest batches.
 type tier struct {
+	// maxBytes is the most memory that a batch gets, and maxLength how long its records may be.
+	// They may be longer than that memory, since a node with more of it may have taken the batch.
 	maxBytes  int
+	maxLength int64
 	turns     chan struct{}
 	inflaters sync.Pool
 }
 
 var (
-	usualTier = tier{maxBytes: usualInflatedBytes, turns: make(chan struct{}, runtime.GOMAXPROCS(0))}
-	largeTier = tier{maxBytes: MaxInflatedBytes, turns: make(chan struct{}, 1)}
+	usualTier = tier{maxBytes: usualInflatedBytes, maxLength: usualInflatedBytes, turns: make(chan struct{}, runtime.GOMAXPROCS(0))}
+	largeTier = tier{maxBytes: MaxInflatedBytes, maxLength: MaxInflatedBytes, turns: make(chan struct{}, 1)}
 )
 
 // LimitInflation gives fewer batches a turn at once, if the cores could fill more than so much
-// memory, and lets no single one take more than twice that. It is for a process that has yet to
-// read its first batch.
+// memory, and lets no single one take more than twice that. It is for a process that is
+// reading no batch.
 func LimitInflation(memoryBytes int64) {
 	largeTier.maxBytes = int(max(usualInflatedBytes, min(2*memoryBytes, MaxInflatedBytes)))
 	usualTier.turns = make(chan struct{}, max(1, min(runtime.GOMAXPROCS(0), int(memoryBytes/usualInflatedBytes))))
@@ -70,8 +73,8 @@ func (t *tier) read(b Batch, read func(*recordReader) error) error {
 	defer func() { <-t.turns }()
 
 	in, _ := t.inflaters.Get().(*inflater)
-	if in == nil {
-		in = &inflater{maxBytes: t.maxBytes}
+	if in == nil || in.maxBytes != t.maxBytes {
+		in = &inflater{maxBytes: t.maxBytes, maxLength: t.maxLength}
 	}
 	defer t.inflaters.Put(in)
 	defer in.forget()
@@ -89,7 +92,7 @@ func (in *inflater) begin() error {
 	if err != nil {
 		return inflateError(err)
 	}
-	in.records = recordReader{source: source, compressed: &in.compressed, inflater: in, buffer: in.buffer[:], maxBytes: int64(in.maxBytes)}
+	in.records = recordReader{source: source, compressed: &in.compressed, inflater: in, buffer: in.buffer[:], maxBytes: in.maxLength}
 	return nil
 }
 
@@ -105,6 +108,7 @@ func inflateError(err error) error {
 // An inflater keeps the codecs' state from one batch to the next.
 type inflater struct {
 	maxBytes   int
+	maxLength  int64
 	batch      Batch
 	compressed bytes.Reader
 	gzip       gzip.Reader

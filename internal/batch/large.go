@@ -23,6 +23,9 @@ func (r *Record) read(b Batch, from *recordReader, length int64, scratch *[]byte
 			r.rest = remainder{from, from.position, length - largeRecordBytes}
 			return from.copyTo(io.Discard, r.rest.bytes)
 		}
+		if length > int64(from.inflater.maxBytes)+deltasGrowth {
+			from.fail(ErrInflatesTooFar)
+		}
 		if from.err != nil || !from.seek(start) {
 			return false
 		}

@@ -15,6 +15,8 @@ func eachPortableRecord(b Batch, visit visitor) (digest uint32, err error) {
 		return eachRecord(b, visit)
 	}
 	err = readCompressed(b, func(r *recordReader) error {
+		// A node takes only what it has the memory for, however that is compressed later.
+		r.maxBytes = int64(r.inflater.maxBytes)
 		// librdkafka drops all but the first member without a word.
 		members, isGzip := r.source.(interface{ Multistream(bool) })
 		if isGzip {

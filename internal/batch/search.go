@@ -1,6 +1,9 @@
 package batch
 
-import "math"
+import (
+	"fmt"
+	"math"
+)
 
 // An Event is what a search by time finds.
 type Event struct {
@@ -9,9 +12,9 @@ type Event struct {
 }
 
 // Search finds, in valid batches, the first event from an offset on whose timestamp is at least
-// the given one. It may wait for its turn to decompress. A node with more memory may have taken
-// a batch that this one cannot open. The answer is then that batch's start: too early, but never too late.
-func Search(data []byte, from, timestamp int64) (event Event, found bool) {
+// the given one. It may wait for its turn to decompress. It fails at a batch that takes
+// more memory to open than this node has, which one with more may have taken.
+func Search(data []byte, from, timestamp int64) (event Event, found bool, err error) {
 	for b := First(data); b != nil && !found; b = First(data) {
 		data = data[len(b):]
 		if b.NextOffset() <= from || b.MaxTimestamp() < timestamp {
@@ -23,10 +26,10 @@ func Search(data []byte, from, timestamp int64) (event Event, found bool) {
 			return !found
 		})
 		if err != nil {
-			return Event{max(from, b.BaseOffset()), b.MaxTimestamp(), b.LeaderEpoch()}, true
+			return Event{}, false, fmt.Errorf("seeking in the batch at offset %d: %w", b.BaseOffset(), err)
 		}
 	}
-	return event, found
+	return event, found, nil
 }
 
 // MaxTimestampFrom is the greatest timestamp from an offset on, or math.MinInt64 if there are no

@@ -211,11 +211,11 @@ func TestSearchGoesByOffsetNotByTime(t *testing.T) {
 		for _, c := range []struct{ asked, offset, at int64 }{
 			{first - 5, 100, first}, {first + 1, 101, first + 30}, {first + 40, 103, first + 40},
 		} {
-			if e, found := batch.Search(b, 0, c.asked); !found || e.Offset != c.offset || e.Timestamp != c.at {
+			if e, found, err := batch.Search(b, 0, c.asked); err != nil || !found || e.Offset != c.offset || e.Timestamp != c.at {
 				t.Errorf("%s: at %d got offset %d at %d (%v), want %+v", name, c.asked, e.Offset, e.Timestamp, found, c)
 			}
 		}
-		if _, found := batch.Search(b, 0, first+41); found {
+		if _, found, err := batch.Search(b, 0, first+41); err != nil || found {
 			t.Errorf("%s: found an event after the newest", name)
 		}
 	}
@@ -236,7 +236,7 @@ func FuzzValidate(f *testing.F) {
 		if err != nil {
 			return
 		}
-		if e, found := batch.Search(b, 0, b.MaxTimestamp()); !found || e.Timestamp != b.MaxTimestamp() {
+		if e, found, err := batch.Search(b, 0, b.MaxTimestamp()); err != nil || !found || e.Timestamp != b.MaxTimestamp() {
 			t.Fatalf("no event has the max timestamp")
 		}
 		if b.Codec() == batch.Uncompressed {
@@ -285,8 +285,8 @@ func TestSearchPassesOverNoBatchThatItCannotOpen(t *testing.T) {
 	draft := batchtest.Draft(batchtest.Events(make([]byte, batch.MaxInflatedBytes), []byte("next"))...)
 	b := batchtest.Seal(batchtest.Compress(draft, batch.Zstd))
 	b.Place(100, 0)
-	if e, found := batch.Search(b, 101, first); !found || e.Offset != 101 {
-		t.Errorf("found %v: %+v", found, e)
+	if e, found, err := batch.Search(b, 101, first); !errors.Is(err, batch.ErrInflatesTooFar) || found {
+		t.Errorf("found %v: %+v, %v", found, e, err)
 	}
 	if greatest := batch.MaxTimestampFrom(b, 101); greatest != b.MaxTimestamp() {
 		t.Errorf("the greatest timestamp is %d", greatest)

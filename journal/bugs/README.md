@@ -286,3 +286,4 @@ T transactions, H a hang, S security, M memory, P a promise of time, and C a tes
 | [delivery-excuses-after-failures](delivery-excuses-after-failures.md) | The fault runs excuse too much of a late delivery |
 | [slow-or-full](slow-or-full.md) | A slow node keeps its work among full neighbours (open) |
 | [stale-documents](stale-documents.md) | Documents said what was no longer true |
+| [batch-of-a-larger-node](batch-of-a-larger-node.md) | A small node sought wrongly in a batch that a larger one had taken (narrowed) |

@@ -90,7 +90,7 @@ func appendTimeIn(b batch.Batch, offset int64, count int32) int64 {
 		return 0
 	}
 	if hasGaps := b.NextOffset()-b.BaseOffset() > int64(b.Count()); hasGaps {
-		if event, found := batch.Search(b, offset, 0); !found || event.Offset >= offset+int64(count) {
+		if event, found, err := batch.Search(b, offset, 0); err != nil || !found || event.Offset >= offset+int64(count) {
 			return 0
 		}
 	}

@@ -185,7 +185,7 @@ func tell(ctx context.Context, probes []probe, batches []byte, err error) {
 			p.Timestamp = max(p.Timestamp, batch.MaxTimestampFrom(batches, p.Start))
 			p.Greatest, p.raisedAtEnd = p.chunk.Base > p.Start, true
 		default:
-			if p.Event, p.Found = batch.Search(batches, p.Start, p.Timestamp); !p.Found {
+			if p.Event, p.Found, p.Err = batch.Search(batches, p.Start, p.Timestamp); !p.Found && p.Err == nil {
 				p.Start = p.chunk.End
 			}
 		}

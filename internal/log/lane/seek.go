@@ -89,8 +89,9 @@ func searchUnpacked(ctx context.Context, stored Stored, p *fold.Sighting, search
 	for i := 0; i < len(p.Runs) && !search.Found && search.Err == nil; i++ {
 		if p.Runs[i].MaxTimestamp >= search.Timestamp {
 			var data []byte
-			data, search.Err = awaitBatches(ctx, stored, p, &p.Runs[i])
-			search.Event, search.Found = batch.Search(data, search.Start, search.Timestamp)
+			if data, search.Err = awaitBatches(ctx, stored, p, &p.Runs[i]); search.Err == nil {
+				search.Event, search.Found, search.Err = batch.Search(data, search.Start, search.Timestamp)
+			}
 		}
 	}
 }
