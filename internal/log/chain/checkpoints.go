@@ -53,26 +53,23 @@ func firstCheckpointIn(ctx context.Context, client store.Client, r store.Request
 	return format.ParseCheckpointKey(lane, first.Key)
 }
 
-// loadNewest returns the state in the newest checkpoint, following it if it is collected meanwhile.
-func loadNewest(ctx context.Context, client store.Client, lane format.LaneID, loader Loader) (Fold, error) {
-	var tried format.Position
-	var failure error
-	for {
+// loadNewest is how every follower loads the checkpoint that it has found to be the newest. It goes on to a newer one
+// if that is collected meanwhile, and around it if it is damaged.
+func loadNewest(ctx context.Context, client store.Client, lane format.LaneID, loader Loader, newest format.Position) (Fold, error) {
+	for newest != Nowhere {
+		state, damage := loadOrOther(ctx, client, loader, lane, newest)
+		if !errors.Is(damage, format.ErrDamaged) {
+			return state, damage
+		}
 		next, err := NewestCheckpoint(ctx, client, lane)
-		switch {
-		case err != nil:
+		if err != nil {
 			return nil, err
-		case next.Epoch == format.NoEpoch:
-			return loader.Load(ctx, client, lane, Nowhere)
-		case failure != nil && next == tried:
-			return loadAround(ctx, client, loader, lane, next, failure)
+		} else if next == newest {
+			return loadAround(ctx, client, loader, lane, newest, damage)
 		}
-		state, err := loadOrOther(ctx, client, loader, lane, next)
-		if !errors.Is(err, format.ErrDamaged) {
-			return state, err
-		}
-		tried, failure = next, err
+		newest = next
 	}
+	return loader.Load(ctx, client, lane, Nowhere)
 }
 
 // loadOrOther falls back on the other of the newest two checkpoints, if the store will not serve this one.

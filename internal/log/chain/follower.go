@@ -322,7 +322,11 @@ func (f *Follower) skipCollected(ctx context.Context) error {
 }
 
 func (f *Follower) reload(ctx context.Context) error {
-	state, err := loadNewest(ctx, f.client, f.lane, f.loader)
+	newest, err := NewestCheckpoint(ctx, f.client, f.lane)
+	if err != nil {
+		return err
+	}
+	state, err := loadNewest(ctx, f.client, f.lane, f.loader, newest)
 	if err != nil {
 		return err
 	}

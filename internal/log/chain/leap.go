@@ -58,10 +58,11 @@ func (f *Follower) Leap(ctx context.Context) (more bool, err error) {
 	request := slotsFromRequest(f.lane, from)
 	listing := f.client.Start(ctx, request)
 	if behind {
-		if err := f.restart(ctx, from); err != nil {
+		state, err := loadNewest(ctx, f.client, f.lane, f.loader, from)
+		if err != nil {
 			return false, err
 		}
-		if f.next().Before(from) { // it has had to take the older checkpoint
+		if f.Seed(state); f.next().Before(from) { // it has had to take the older checkpoint
 			request = slotsFromRequest(f.lane, f.next())
 			listing = f.client.Start(ctx, request)
 		}
@@ -87,16 +88,6 @@ func (f *Follower) Leap(ctx context.Context) (more bool, err error) {
 			return more, nil
 		}
 	}
-}
-
-func (f *Follower) restart(ctx context.Context, checkpoint format.Position) error {
-	state, err := loadOrOther(ctx, f.client, f.loader, f.lane, checkpoint)
-	if errors.Is(err, ErrCollected) {
-		return f.reload(ctx)
-	} else if err == nil {
-		f.Seed(state)
-	}
-	return err
 }
 
 func slotsFromRequest(lane format.LaneID, from format.Position) store.Request {

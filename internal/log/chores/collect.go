@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync"
 
 	"driftlog/internal/format"
 	"driftlog/internal/log/archive"
@@ -160,13 +161,27 @@ func (c *Chores) sweepChain(ctx context.Context, from format.Epoch, spared func(
 		n, err := store.DeleteAll(ctx, c.client, keys)
 		dead, deleted, failure = nil, deleted+n, cmp.Or(failure, err)
 	}
+	// This owner may have passed over a damaged checkpoint of its predecessor's. The one before that is then the only spare.
+	checkSpare := sync.OnceValue(func() error {
+		if kept[1].At.Epoch >= c.epoch {
+			return nil
+		}
+		return fold.CheckCheckpoint(ctx, c.client, store.Collect, kept[1].Key)
+	})
+	var unsound error
 	err = lister.List(ctx, format.CheckpointsPrefix(c.lane), format.ParseCheckpointKey, nil, func(page []chain.Listed) {
 		n := min(len(page), 2-len(kept))
-		kept = append(kept, page[:n]...)
-		discard(page[n:], store.MaxDeleteKeys/2)
+		if kept = append(kept, page[:n]...); n == len(page) {
+			return
+		}
+		if unsound = checkSpare(); unsound == nil {
+			discard(page[n:], store.MaxDeleteKeys/2)
+		}
 	})
-	if len(kept) < 2 {
+	if errors.Is(unsound, chain.ErrCollected) { // as it is if another checkpoint has come since
 		return chain.Nowhere, 0, err
+	} else if len(kept) < 2 || unsound != nil {
+		return chain.Nowhere, 0, errors.Join(err, unsound)
 	}
 	older := kept[1].At
 	var root *format.Checkpoint

@@ -86,10 +86,19 @@ func loadCheckpoint(ctx context.Context, client store.Client, lane format.LaneID
 		return nil, err
 	}
 	state := restore(root)
-	if err := state.loadParts(ctx, client, root); err != nil {
+	if err := state.loadParts(ctx, client, store.Flush, root); err != nil {
 		return nil, err
 	}
 	return state, nil
+}
+
+// CheckCheckpoint reads a checkpoint and its parts, and keeps nothing.
+func CheckCheckpoint(ctx context.Context, client store.Client, class store.Class, key string) error {
+	root, err := GetOutline(ctx, client, class, key)
+	if err != nil {
+		return err
+	}
+	return NewState(root.Lane).loadParts(ctx, client, class, root)
 }
 
 func restore(c *format.Checkpoint) *State {

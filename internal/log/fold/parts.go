@@ -134,7 +134,7 @@ func (w *partWriter) finish() error {
 }
 
 // loadParts gives a state that has been restored from a root the rest of its producers.
-func (s *State) loadParts(ctx context.Context, client store.Client, root *format.Checkpoint) error {
+func (s *State) loadParts(ctx context.Context, client store.Client, class store.Class, root *format.Checkpoint) error {
 	type part struct {
 		next      format.Position
 		number    int
@@ -152,7 +152,7 @@ func (s *State) loadParts(ctx context.Context, client store.Client, root *format
 	for started := 0; len(parts) > 0; started-- {
 		for ; started < min(len(parts), maxSmallPartsInFlight) && producersInFlight < maxPartsInFlight*ProducersPerPart; started++ {
 			p := &parts[started]
-			p.get = client.Start(ctx, store.Request{Op: store.Get, Class: store.Flush, Key: format.CheckpointPartKey(s.Lane, p.next, p.number)})
+			p.get = client.Start(ctx, store.Request{Op: store.Get, Class: class, Key: format.CheckpointPartKey(s.Lane, p.next, p.number)})
 			producersInFlight += p.producers
 		}
 		want := parts[0]
