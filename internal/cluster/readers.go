@@ -25,6 +25,9 @@ const (
 	readersWait = 900 * time.Millisecond
 	// prepareAfter spares the store a look for each hand-over.
 	prepareAfter = 300 * time.Millisecond
+	// allPrepareAfter is for the nodes that serve if the named one fails too. To read a lane from the store can take them over a second.
+	// Most takeovers after a kill are over by then.
+	allPrepareAfter = 500 * time.Millisecond
 )
 
 // A vacancy is a time in which a lane has no owner to send clients to, or none that lasts.
@@ -85,7 +88,7 @@ func (c *Core) planVacancy(v *routing.View, r *laneRecord, route *routing.Route,
 		return
 	}
 	v.Awaited = v.Awaited || lasted < readersWait && len(route.Crew) == 0
-	soon := (reader == v.Self || slices.Contains(route.Crew, v.Self)) && lasted >= prepareAfter || len(v.Nodes) <= routing.FewReaders && lasted >= readersWait
+	soon := (reader == v.Self || slices.Contains(route.Crew, v.Self)) && lasted >= prepareAfter || len(v.Nodes) <= routing.FewReaders && lasted >= allPrepareAfter
 	// A node that has lost all of many others waits for readers to come, as it waits to take their lanes.
 	route.Prepare = soon && !c.room.lacking && lasted < readersWait+changeOfHands && (successor == c.self.ID || !c.nodes.Lonely())
 }

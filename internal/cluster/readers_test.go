@@ -72,6 +72,16 @@ func TestReadersGoToTheSuccessorAndThenStayWhereTheyAsked(t *testing.T) {
 	n.wantServer(third, nil)
 }
 
+func TestEveryNodeOfAFewGetsReadyForReadersBeforeTheSuccessorIsNamed(t *testing.T) {
+	n := newNetwork(t, 4)
+	owner, _, third := n.withPayments()
+	owner.stopped = true
+	n.runWithoutTakeovers(links.Silence + 3*links.PingInterval)
+	if n.wantServer(third, nil); !third.View().Lane(0).Prepare {
+		t.Fatal("it would begin to read the lane too late, if the successor froze just as it was named")
+	}
+}
+
 func TestALargeClusterAgreesOnOneReader(t *testing.T) {
 	n := newNetwork(t, 2*routing.FewReaders)
 	n.withPayments()
