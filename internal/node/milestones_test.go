@@ -12,12 +12,20 @@ import (
 	"driftlog/internal/format"
 	"driftlog/internal/log/chain"
 	"driftlog/internal/log/fold"
+	"driftlog/internal/sleep"
 	"driftlog/internal/store"
 	"driftlog/internal/store/driver"
 )
 
 // whileOwning runs a test in virtual time, beside a node that has taken over a lane with some needs.
 func whileOwning(t *testing.T, bucket store.Bucket, needs format.Needs, test func(n *Node)) {
+	fromTakeover(t, bucket, needs, func(n *Node) {
+		time.Sleep(2 * time.Second)
+		test(n)
+	})
+}
+
+func fromTakeover(t *testing.T, bucket store.Bucket, needs format.Needs, test func(n *Node)) {
 	ctx, stop := context.WithCancel(t.Context())
 	client := driver.NewDriver(bucket, driver.DriverOptions{})
 	must(t, catalog.New(client, func() catalog.Layout { return catalog.Layout{} }, func() {}).Change(ctx, catalog.Create("payments", format.NewNonce(), 1, nil, func(int) int64 { return 0 })))
@@ -33,7 +41,6 @@ func whileOwning(t *testing.T, bucket store.Bucket, needs format.Needs, test fun
 	defer tasks.Wait()
 	defer stop()
 	tasks.Go(func() { n.owner.Own(ctx, state) })
-	time.Sleep(2 * time.Second)
 	test(n)
 }
 
@@ -101,6 +108,35 @@ func TestNeedsAreKeptAndListedThoughTheirOwnerCrashedBeforeItListedThem(t *testi
 			}
 			if store.Do(t.Context(), n.store, store.Request{Op: store.Get, Class: store.Live, Key: format.DependentKey(0)}).Absent() {
 				t.Error("the lane is not listed")
+			}
+		})
+	})
+}
+
+// slowMilestones takes a second to list them.
+type slowMilestones struct{ store.Bucket }
+
+func (b slowMilestones) List(ctx context.Context, prefix, after string, limit int) ([]store.Object, error) {
+	if strings.HasPrefix(prefix, format.MilestonesPrefix) {
+		sleep.For(ctx, time.Second)
+	}
+	return b.Bucket.List(ctx, prefix, after, limit)
+}
+
+func TestAStopJustAfterAWaiverDoesNotUndoIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		bucket := driver.NewMemory()
+		fromTakeover(t, slowMilestones{bucket}, format.Needs{{Lane: 1, At: format.Position{Epoch: 5}}}, func(n *Node) {
+			time.Sleep(100 * time.Millisecond)
+			n.owned.Lane(0).HandOver()
+			time.Sleep(5 * time.Second)
+			if state, err := fold.ReadBare(t.Context(), n.store, 0); err != nil || len(state.Needs) == 0 {
+				t.Fatalf("it has had time to drop its needs: %v", err)
+			}
+			for _, prefix := range []string{format.MilestonesPrefix, format.DependentsPrefix} {
+				if left, err := bucket.List(t.Context(), prefix, "", 1); err != nil || len(left) > 0 {
+					t.Errorf("the next owner would keep them, for it has left %v: %v", left, err)
+				}
 			}
 		})
 	})

@@ -55,17 +55,20 @@ func (t *ownership) leaveMilestones(ctx context.Context, l *laneio.Lane) {
 // inheritNeeds is for a lane that has needs already, and may not be listed among the [Dependents]. Either its last owner ended
 // too soon for that, or an operator has waived them, and then its milestones are gone too. So this comes before the epoch's first milestone.
 // Needs that are waived are dropped, or a lane that was taken short would be refused again.
-func (t *ownership) inheritNeeds(ctx context.Context, l *laneio.Lane) {
+// It reports false if the epoch has ended first, which must then leave no milestone.
+func (t *ownership) inheritNeeds(ctx context.Context, l *laneio.Lane) (settled bool) {
 	client := store.Impatient(t.owner.Store)
 	listed := store.Do(ctx, client, store.Request{Op: store.Get, Class: store.Live, Key: format.DependentKey(l.ID)})
 	if listed.Err == nil && !listed.Absent() {
-		return
+		return true
 	}
-	if newest, err := chain.FindMilestone(ctx, client, l.ID)(); listed.Err == nil && err == nil && newest == chain.Nowhere {
-		_ = l.DropNeeds(ctx) // which fails only as the epoch ends
-	} else {
-		t.needs.Ring()
+	if newest, err := chain.FindMilestone(ctx, client, l.ID)(); ctx.Err() != nil {
+		return false
+	} else if listed.Err == nil && err == nil && newest == chain.Nowhere {
+		return l.DropNeeds(ctx) == nil
 	}
+	t.needs.Ring()
+	return true
 }
 
 // declareNeeds lists the lane among the [Dependents], once it has needs.

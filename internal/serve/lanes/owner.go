@@ -57,6 +57,8 @@ type ownership struct {
 	over      chan struct{}
 	// moved rings for each commit, and needs for each that has any.
 	moved, needs mesh.Bell
+	// mayBeWaived says that the lane has inherited needs which a milestone could bring back. See [ownership.inheritNeeds].
+	mayBeWaived atomic.Bool
 	// handedOver is set before over is closed.
 	handedOver bool
 }
@@ -67,6 +69,7 @@ func (o *Owner) Own(ctx context.Context, state *fold.State) {
 	o.Metadata.NoteVersion(state.Version)
 	t := &ownership{owner: o, over: make(chan struct{}), moved: mesh.NewBell(), needs: mesh.NewBell()}
 	holdings, hasNeeds := state.Holdings(), len(state.Needs) > 0
+	t.mayBeWaived.Store(hasNeeds)
 	l := laneio.New(o.Lanes, state, t)
 	t.decisions = o.Ownerships.Begin(l.ID, l, holdings)
 	o.Feeds.Begin(l)
@@ -80,10 +83,10 @@ func (o *Owner) Own(ctx context.Context, state *fold.State) {
 	var tasks sync.WaitGroup
 	tasks.Go(func() { o.Cluster.Watch(ctx, t.decisions.Obey) })
 	tasks.Go(func() {
-		if hasNeeds {
-			t.inheritNeeds(ctx, l)
+		if !hasNeeds || t.inheritNeeds(ctx, l) {
+			t.mayBeWaived.Store(false)
+			t.leaveMilestones(ctx, l)
 		}
-		t.leaveMilestones(ctx, l)
 	})
 	tasks.Go(func() { t.declareNeeds(ctx, l) })
 	tasks.Go(func() { o.move(ctx, l, "release", t.send) })
@@ -100,20 +103,22 @@ func (o *Owner) Own(ctx context.Context, state *fold.State) {
 		l.Inspect(func(state *fold.State) { go o.Lost(running, *state.Reached()) })
 	}
 	if t.handedOver && !o.Serving() {
-		o.leaveReceipt(l)
+		t.leaveReceipt(l)
 	}
 	tasks.Wait()
 }
 
 // leaveReceipt is for a node that is stopping, and may be the last to know how far a lane came.
-func (o *Owner) leaveReceipt(l *laneio.Lane) {
-	tip := tipOf(l)
+func (t *ownership) leaveReceipt(l *laneio.Lane) {
+	o, tip := t.owner, tipOf(l)
 	ctx, cancel := context.WithTimeout(context.Background(), o.ReceiptPatience())
 	defer cancel()
 	// Nothing that was acknowledged depends on either.
-	milestone := o.Store.Start(ctx, tip.Milestone(store.Flush))
-	store.Do(ctx, o.Store, tip.Receipt())
-	milestone.Wait()
+	receipt := o.Store.Start(ctx, tip.Receipt())
+	if !t.mayBeWaived.Load() {
+		store.Do(ctx, o.Store, tip.Milestone(store.Flush))
+	}
+	receipt.Wait()
 }
 
 // ReceiptPatience ends in time for the exit, however late a slow store has let the hand-over be.
