@@ -31,3 +31,9 @@ func TestTheTailLeavesRoomForCopiesOfProducerTablesBeforeTheyAreMade(t *testing.
 }
 
 // So a node can tell by another's stated room whether that has a share for the catalog.
+func TestACatalogThatFillsANodesShareAsksForThatNodesRoom(t *testing.T) {
+	small, large := SharesOf(128<<20), SharesOf(64<<30)
+	if room := small.RoomFor(int(large.Catalog)); room < large.Groups*99/100 || room > large.Groups*101/100 {
+		t.Errorf("it asks for %d bytes, and that node has %d", room, large.Groups)
+	}
+}

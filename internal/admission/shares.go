@@ -57,6 +57,11 @@ func SharesOf(memoryBytes int64) Shares {
 	}
 }
 
+// RoomFor is the room for groups of a node whose share a catalog of so many bytes would just fill.
+func (m Shares) RoomFor(catalogBytes int) int64 {
+	return int64(float64(catalogBytes) / float64(m.Catalog) * float64(m.Groups))
+}
+
 // tailWithin is what the tail may have while all other objects and the stacks take so much. Producer tables and
 // connections cannot be dropped, but the tail is mostly a cache, so it is what gives way.
 func (m Shares) tailWithin(otherBytes int64) int64 {

@@ -167,7 +167,7 @@ func (c *Catalog) readForward(ctx context.Context, width int) error {
 			if base, err = c.advance(base, slots...); err != nil {
 				return err
 			}
-			return c.fitsIn(readShares, base.Bytes())
+			return c.holds(base.Bytes())
 		})
 		if err != nil {
 			return err

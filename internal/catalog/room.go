@@ -23,18 +23,18 @@ const textCopies = 4
 // ErrFull refuses a change for which a node has no room.
 var ErrFull error = auth.Refusal{Code: kerr.PolicyViolation, Reason: "the topics, users and ACLs fill their share of a node's memory: delete some, or raise --memory on every node"}
 
-// A node can serve with a catalog of up to servedShares times its share, by what its tail gives up. One that serves nothing yet
-// can read through readShares, on its way to a catalog that has shrunk since. See [shrankMuch].
-const servedShares, readShares = 2, 2 * servedShares
+// heldShares is how many times its share a node can hold at all. Past half of that it leaves the work to larger nodes, if there are any.
+// So one that has the room to work can read through a catalog that has shrunk since its checkpoint. See [shrankMuch].
+const heldShares = 4
 
 // ErrTooLittleMemory stops a node that cannot hold what larger ones have admitted.
 var ErrTooLittleMemory = errors.New("this node's --memory is too small for its cluster")
 
-// Fits returns an ErrTooLittleMemory if the node cannot serve with the catalog as it is.
-func (c *Catalog) Fits() error { return c.fitsIn(servedShares, c.Snapshot().Bytes()) }
+// Fits returns an ErrTooLittleMemory if the node cannot hold the catalog as it is.
+func (c *Catalog) Fits() error { return c.holds(c.Snapshot().Bytes()) }
 
-func (c *Catalog) fitsIn(shares, bytes int) error {
-	if c.MemoryBytes == 0 || bytes <= shares*c.MemoryBytes {
+func (c *Catalog) holds(bytes int) error {
+	if c.MemoryBytes == 0 || bytes <= heldShares*c.MemoryBytes {
 		return nil
 	}
 	return fmt.Errorf("%w: the topics, users and ACLs take at least %.1f times their share of it; start the node with more, and delete some before you lower it again",

@@ -8,6 +8,7 @@ import (
 
 	"driftlog/internal/auth"
 	"driftlog/internal/format"
+	"driftlog/test/known"
 )
 
 func TestACatalogThatFillsItsMemoryTakesOnlyChangesThatNeedNoMore(t *testing.T) {
@@ -51,6 +52,24 @@ func TestFirstUseLeavesMemoryToAdministrators(t *testing.T) {
 	mustChange(t, c, create("payments", 1, 0))
 }
 
+func TestANodeHoldsNoMoreOfTheCatalogThanItsShare(t *testing.T) {
+	client := newClient()
+	large, small := open(client, 1), open(client, 1)
+	large.MemoryBytes, small.MemoryBytes = 100_000, 15_000
+	for i := range 20 {
+		mustChange(t, large, create(fmt.Sprint("payments-", i), 1, 0))
+	}
+	if err := small.Refresh(t.Context()); err != nil {
+		t.Fatal(err)
+	}
+	switch held := small.Snapshot().Bytes(); {
+	case held > large.MemoryBytes:
+		t.Errorf("it holds %d bytes, which no node had room for", held)
+	case held > small.MemoryBytes:
+		known.Shows(t, "inherited-catalog", "it holds %d bytes, with a share of %d", held, small.MemoryBytes)
+	}
+}
+
 func withTopics(t *testing.T, c *Catalog, topics int, partitions int32) *Catalog {
 	for i := range topics {
 		mustChange(t, c, create(fmt.Sprint("payments-", i), partitions, 0))
@@ -58,10 +77,10 @@ func withTopics(t *testing.T, c *Catalog, topics int, partitions int32) *Catalog
 	return c
 }
 
-func TestANodeDoesNotServeWithACatalogOfOverTwiceItsShare(t *testing.T) {
+func TestANodeRefusesACatalogOfOverFourTimesItsShare(t *testing.T) {
 	client := newClient()
 	bytes := withTopics(t, open(client, 1), 20, 1).Snapshot().Bytes()
-	for share, want := range map[int]error{bytes / 2: nil, bytes/2 - 1: ErrTooLittleMemory} {
+	for share, want := range map[int]error{(bytes + 3) / 4: nil, bytes/4 - 1: ErrTooLittleMemory} {
 		small := open(client, 1)
 		small.MemoryBytes = share
 		if err := cmp.Or(small.Refresh(t.Context()), small.Fits()); !errors.Is(err, want) {
@@ -78,7 +97,7 @@ func TestANodeDoesNotLoadACatalogThatIsFarTooLarge(t *testing.T) {
 			t.Fatal("no checkpoint")
 		}
 		small.MemoryBytes = large.Snapshot().Bytes() / 20
-		if err, held := small.Refresh(t.Context()), small.Snapshot().Bytes(); !errors.Is(err, ErrTooLittleMemory) || held > 2*readShares*small.MemoryBytes {
+		if err, held := small.Refresh(t.Context()), small.Snapshot().Bytes(); !errors.Is(err, ErrTooLittleMemory) || held > 2*heldShares*small.MemoryBytes {
 			t.Errorf("it holds %d bytes, with a share of %d: %v", held, small.MemoryBytes, err)
 		}
 	}

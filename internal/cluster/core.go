@@ -41,6 +41,8 @@ type Local struct {
 	WideClients []uint32
 	ShardSizes  []format.ShardSize
 	RoomBytes   int64
+	// RoomForCatalog is the RoomBytes of a node whose share the catalog would just fill. Both grow with --memory alike.
+	RoomForCatalog int64
 	// Moved, Computed and Reading are as in [fitness.Work].
 	Moved             int64
 	Computed, Reading time.Duration

@@ -10,6 +10,7 @@ import (
 // This file keeps groups from a node that has too little memory for them. Their records are part of a lane's state, so an owner or
 // a standby cannot leave any out, and any node may come to hold them all. So such a node yields, and is neither.
 // Nor does it read for a lane without an owner, since a replica begins with the whole checkpoint.
+// A catalog that is too large does the same. The node cannot drop that, but has no memory left for lanes beside it.
 //
 // It needs witnesses, as an ill node does: half of the nodes that work must have more room, and enough. So the largest
 // never yields, and the others come back when no such node is left. One that then cannot hold its lanes is shut out.
@@ -29,7 +30,7 @@ func (c *Core) judgeRoom() {
 		return
 	}
 	c.self.RoomBytes = c.local.RoomBytes
-	taken, limit := c.groupBytes(), overfill*c.self.RoomBytes
+	taken, limit := max(c.groupBytes(), c.local.RoomForCatalog), overfill*c.self.RoomBytes
 	if c.room.lacking { // or groups that come and go would move its lanes each time
 		limit = c.self.RoomBytes
 	}

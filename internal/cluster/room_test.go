@@ -8,6 +8,7 @@ import (
 
 	"driftlog/internal/cluster/routing"
 	"driftlog/internal/format"
+	"driftlog/test/known"
 )
 
 const smallRoom, largeRoom = 15 << 20, 145 << 20
@@ -100,6 +101,25 @@ func TestSmallNodesYieldOnceTheGroupsOutgrowThemAndComeBackWhenThoseFit(t *testi
 		n.runWithGroups(20*time.Second, smallRoom, nil)
 		n.wantEvenlyOwned()
 	}
+}
+
+func TestANodeYieldsWhileTheCatalogIsTooLargeForItAndNotForOthers(t *testing.T) {
+	n := newRoomyNetwork(t, largeRoom, smallRoom)
+	large, small := n.nodes[0], n.nodes[1]
+	runWith := func(room int64, owners ...*testNode) {
+		t.Helper()
+		large.local.RoomForCatalog, small.local.RoomForCatalog = room, room
+		n.run(20 * time.Second)
+		n.wantEvenlyOwned(owners...)
+	}
+	runWith(overfill*smallRoom, large, small)
+	runWith(overfill*smallRoom+1, large)
+	n.wantNoRole(small)()
+	runWith(smallRoom, large, small)
+	runWith(2*overfill*largeRoom, large, small)
+	runWith(largeRoom, large)
+	large.stopped = true
+	runWith(largeRoom, small)
 }
 
 func TestANodeKeepsItsWorkUnlessHalfOfTheNodesCanHoldTheGroups(t *testing.T) {
@@ -197,6 +217,12 @@ func TestANodeThatIsTooSmallLoadsNoLaneWhenItIsCutOff(t *testing.T) {
 		if loading := loadingWhileCutOff(t, 2, small); loading > 0 {
 			t.Errorf("%d small nodes load lanes for %v", small, loading)
 		}
+	}
+}
+
+func TestANodeThatIsTooSmallLoadsNoLaneWhenItIsCutOffFromTheOnlyOther(t *testing.T) {
+	if loading := loadingWhileCutOff(t, 1, 1); loading > 0 {
+		known.Shows(t, "small-and-cut-off", "it loads lanes for %v", loading)
 	}
 }
 

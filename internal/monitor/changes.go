@@ -38,7 +38,7 @@ func LogChanges(ctx context.Context, c *cluster.Cluster, logger *slog.Logger) {
 func Trouble(v *routing.View) string {
 	switch {
 	case v.LacksRoom:
-		return "the cluster's groups do not fit this node's --memory, and other nodes can hold them; give it as much as they have, or delete unused ones"
+		return "the cluster's groups, or its topics, users and ACLs, do not fit this node's --memory, and other nodes can hold them; give it as much as they have, or delete unused ones"
 	case v.Self.Condition == format.Stuck:
 		return "the store leaves this node's segments undecided or its reads unanswered, and not other nodes'; check its path to the store"
 	case v.Self.Condition == format.Slow:

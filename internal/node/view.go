@@ -48,6 +48,7 @@ func (n *Node) local() cluster.Local {
 		ShortOfMemory: n.heap.Short(),
 		Computed:      n.machine.Computed(),
 	}
+	local.RoomForCatalog = n.config.memory().RoomFor(snapshot.Bytes())
 	if server := n.server.Load(); server != nil {
 		local.Crowding = uint8(server.Crowding() * format.MaxCrowding / transport.MaxCrowding)
 		local.Pressed = server.Pressed()

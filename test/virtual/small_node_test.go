@@ -10,10 +10,11 @@ import (
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kadm"
+	"github.com/twmb/franz-go/pkg/kgo"
 	"github.com/twmb/franz-go/pkg/kmsg"
+	"github.com/twmb/franz-go/pkg/kversion"
 
 	"driftlog/internal/node"
-	"driftlog/test/known"
 	"driftlog/test/virtual"
 )
 
@@ -22,12 +23,17 @@ func leastMemory(c *node.Config) { c.MemoryBytes = 128 << 20 }
 
 const bulkyGroups, bulkyPartitions = 320, 32
 
-// commitBulkily makes groups that take 40 MiB.
-func commitBulkily(t *testing.T, c *virtual.Cluster) (groups []string) {
-	admin, offsets := c.Client().Admin(), kadm.Offsets{}
+func bulkyOffsets() kadm.Offsets {
+	offsets := kadm.Offsets{}
 	for p := range int32(bulkyPartitions) {
 		offsets.Add(kadm.Offset{Topic: orders, Partition: p, At: 7, Metadata: strings.Repeat("m", 4000)})
 	}
+	return offsets
+}
+
+// commitBulkily makes groups that take 40 MiB.
+func commitBulkily(t *testing.T, c *virtual.Cluster) (groups []string) {
+	admin, offsets := c.Client().Admin(), bulkyOffsets()
 	for i := range bulkyGroups {
 		groups = append(groups, fmt.Sprint("job-", i))
 		c.Await("a commit is taken", func() bool { return admin.CommitAllOffsets(t.Context(), groups[i], offsets) == nil })
@@ -102,36 +108,106 @@ func TestAStandbyRefusesGroupsThatOutgrowItWhileMostNodesAreAsSmall(t *testing.T
 	})
 }
 
-func TestASmallNodeLeavesWhenTheCatalogOutgrowsIt(t *testing.T) {
+// topicsInAShare fill the catalog's share of leastMemory, if their names are long.
+const topicsInAShare = 8750
+
+// createLongNamed makes topics through one node, until it has so many or is refused.
+func createLongNamed(t *testing.T, c *virtual.Cluster, at *virtual.Node, count int) (names []string) {
+	broker := c.Client(kgo.SeedBrokers(at.Address)).SeedBrokers()[0]
+	for asked := 0; asked < count && len(names) == asked; {
+		request := kmsg.NewPtrCreateTopicsRequest()
+		for ; asked < count && len(request.Topics) < 1000; asked++ {
+			request.Topics = append(request.Topics, kmsg.CreateTopicsRequestTopic{Topic: fmt.Sprintf("%0240d", asked), NumPartitions: 1, ReplicationFactor: -1})
+		}
+		reply, err := request.RequestWith(t.Context(), broker)
+		if err != nil {
+			t.Fatal(err)
+		}
+		for _, topic := range reply.Topics {
+			if topic.ErrorCode == 0 {
+				names = append(names, topic.Topic)
+			}
+		}
+	}
+	return names
+}
+
+func deleteTopics(t *testing.T, c *virtual.Cluster, at *virtual.Node, names []string) {
+	broker := c.Client(kgo.SeedBrokers(at.Address), kgo.MaxVersions(kversion.V2_7_0())).SeedBrokers()[0]
+	for some := range slices.Chunk(names, 1000) {
+		if _, err := (&kmsg.DeleteTopicsRequest{TimeoutMillis: 30_000, TopicNames: some}).RequestWith(t.Context(), broker); err != nil {
+			t.Fatal(err)
+		}
+	}
+}
+
+func TestASmallNodeLeavesWhenTheCatalogOutgrowsItAndComesBackWhenThatFits(t *testing.T) {
+	for name, count := range map[string]int{"it yields": topicsInAShare * 9 / 4, "it is shut out": topicsInAShare * 17 / 4} {
+		t.Run(name, func(t *testing.T) {
+			virtual.Run(t, func(t *testing.T, c *virtual.Cluster) {
+				large := c.Start(1)[0]
+				c.CreateTopic(orders, 1)
+				small := c.Start(1, leastMemory)[0]
+				names := createLongNamed(t, c, large, count)
+				time.Sleep(20 * time.Second) // in which one that is shut out tries again
+				if count > 4*topicsInAShare {
+					awaitShutOut(c, "the topics", small)
+				} else if _, why := small.Get("/readyz"); small.Ready() || strings.Contains(why, "too small for its cluster") {
+					t.Fatalf("it does not just yield: %s", why)
+				}
+				if owner := c.Owner(orders, 0); owner != large {
+					t.Errorf("%v has the lane", owner)
+				}
+				deleteTopics(t, c, large, names)
+				small.AwaitReady()
+				large.Stop()
+				appendToEach(t, placingProducer(c), orders, 1, "", nil)
+			})
+		})
+	}
+}
+
+func TestTheLastNodeServesWithACatalogThatItHadLeftToALargerOne(t *testing.T) {
 	virtual.Run(t, func(t *testing.T, c *virtual.Cluster) {
 		large := c.Start(1)[0]
-		atLarge := c.Client().SeedBrokers()[0]
+		c.CreateTopic(orders, 1)
 		small := c.Start(1, leastMemory)[0]
-		for lot := range 20 {
-			request := kmsg.NewPtrCreateTopicsRequest()
-			for i := range 1000 {
-				request.Topics = append(request.Topics, kmsg.CreateTopicsRequestTopic{Topic: fmt.Sprintf("%0240d", 1000*lot+i), NumPartitions: 1, ReplicationFactor: -1})
-			}
-			if _, err := request.RequestWith(t.Context(), atLarge); err != nil {
-				t.Fatal(err)
-			}
-		}
-		awaitShutOut(c, "the topics", small)
-		large.AwaitReady()
+		createLongNamed(t, c, large, topicsInAShare*9/4)
+		c.Await("the small node yields", func() bool { return !small.Ready() })
+		large.Kill()
+		small.AwaitReady()
+		appendToEach(t, placingProducer(c), orders, 1, "", nil)
+	})
+}
 
-		for lot := range 20 {
-			request := kmsg.NewPtrDeleteTopicsRequest()
-			for i := range 1000 {
-				request.Topics = append(request.Topics, kmsg.DeleteTopicsRequestTopic{Topic: new(fmt.Sprintf("%0240d", 1000*lot+i))})
-			}
-			if _, err := request.RequestWith(t.Context(), atLarge); err != nil {
-				t.Fatal(err)
+func TestEqualNodesRefuseNothingThatTheyHaveAdmitted(t *testing.T) {
+	virtual.Run(t, func(t *testing.T, c *virtual.Cluster) {
+		nodes := c.Start(3, shapes["three-lanes"], leastMemory)
+		c.CreateTopic(orders, bulkyPartitions)
+		admin, offsets, groups := c.Client(kgo.RequestRetries(0)).Admin(), bulkyOffsets(), 0
+		for i := range bulkyGroups {
+			if time.Sleep(100 * time.Millisecond); admin.CommitAllOffsets(t.Context(), fmt.Sprint("job-", i), offsets) == nil {
+				groups++
 			}
 		}
-		if time.Sleep(30 * time.Second); !small.Ready() {
-			known.Shows(t, "shut-out-for-good", "it is not ready 30 s after all topics were deleted")
-			small.Kill()
-			small.Restart().AwaitReady()
+		if groups < bulkyGroups/20 || groups > bulkyGroups/4 {
+			t.Fatalf("%d groups fill the room", groups)
 		}
+		if made := len(createLongNamed(t, c, nodes[0], 2*topicsInAShare)); made < topicsInAShare*9/10 || made > topicsInAShare*11/10 {
+			t.Fatalf("%d topics fill the share", made)
+		}
+		for ; len(nodes) > 0; nodes = nodes[1:] {
+			for range 10 {
+				time.Sleep(time.Second)
+				for _, n := range nodes {
+					if _, why := n.Get("/readyz"); !n.Ready() {
+						t.Fatalf("%v, one of %d, says: %s", n, len(nodes), why)
+					}
+				}
+			}
+			nodes[0].Kill()
+		}
+		c.Start(1, leastMemory)
+		appendToEach(t, placingProducer(c), orders, 1, "", nil)
 	})
 }

@@ -13,6 +13,7 @@ import (
 
 	"driftlog/internal/coordinator/shard"
 	"driftlog/internal/format"
+	"driftlog/test/known"
 )
 
 // neighbours yields the names of other groups in the test's shard.
@@ -152,6 +153,30 @@ func TestOneGroupsMembersLeaveRoomForANewGroup(t *testing.T) {
 				t.Errorf("the shard went from %d bytes to %d", full, bytes)
 			}
 		})
+	}
+}
+
+// The successor has half the memory of the node that admitted the groups.
+func TestASuccessorLoadsNoMoreGroupsThanItHasRoomFor(t *testing.T) {
+	const nodeBytes = 256 << 10
+	r := newRig(t)
+	r.maxBytes = nodeBytes
+	r.takeOver()
+	r.pass(time.Second)
+	for job := range neighbours {
+		if answer(r, r.Commit(CommitRequest{Group: job, From: outsider, Commits: []Commit{{Partition: payments(0)}}}))[0] != nil {
+			break
+		}
+	}
+	admitted := r.machine().state.Bytes()
+	r.maxBytes = nodeBytes / 2
+	r.takeOver()
+	r.pass(time.Second)
+	switch loaded := r.machine().state.Bytes(); {
+	case admitted > nodeBytes || loaded > admitted:
+		t.Errorf("with room for %d bytes it took %d, and its successor %d", nodeBytes, admitted, loaded)
+	case loaded > r.maxBytes:
+		known.Shows(t, "inherited-groups", "it holds %d bytes, with room for %d", loaded, r.maxBytes)
 	}
 }
 
