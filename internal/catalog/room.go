@@ -23,18 +23,16 @@ const textCopies = 4
 // ErrFull refuses a change for which a node has no room.
 var ErrFull error = auth.Refusal{Code: kerr.PolicyViolation, Reason: "the topics, users and ACLs fill their share of a node's memory: delete some, or raise --memory on every node"}
 
-// heldShares is how many times its share a node can hold at all. Past half of that it leaves the work to larger nodes, if there are any.
+// heldShares of a node's share are its whole heap. Past half of that it leaves the work to larger nodes, if there are any.
 // So one that has the room to work can read through a catalog that has shrunk since its checkpoint. See [shrankMuch].
 const heldShares = 4
 
-// ErrTooLittleMemory stops a node that cannot hold what larger ones have admitted.
+// ErrTooLittleMemory keeps a node from starting that cannot hold what larger ones have admitted.
 var ErrTooLittleMemory = errors.New("this node's --memory is too small for its cluster")
 
-// Fits returns an ErrTooLittleMemory if the node cannot hold the catalog as it is.
-func (c *Catalog) Fits() error { return c.holds(c.Snapshot().Bytes()) }
-
+// holds refuses nothing once the catalog has been read. A running node may be the last, and must learn that the catalog fits again.
 func (c *Catalog) holds(bytes int) error {
-	if c.MemoryBytes == 0 || bytes <= heldShares*c.MemoryBytes {
+	if c.MemoryBytes == 0 || c.listed.Load() || bytes <= heldShares*c.MemoryBytes {
 		return nil
 	}
 	return fmt.Errorf("%w: the topics, users and ACLs take at least %.1f times their share of it; start the node with more, and delete some before you lower it again",

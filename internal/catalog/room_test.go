@@ -1,7 +1,6 @@
 package catalog
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"testing"
@@ -77,13 +76,13 @@ func withTopics(t *testing.T, c *Catalog, topics int, partitions int32) *Catalog
 	return c
 }
 
-func TestANodeRefusesACatalogOfOverFourTimesItsShare(t *testing.T) {
+func TestANodeDoesNotStartWithACatalogOfOverFourTimesItsShare(t *testing.T) {
 	client := newClient()
 	bytes := withTopics(t, open(client, 1), 20, 1).Snapshot().Bytes()
 	for share, want := range map[int]error{(bytes + 3) / 4: nil, bytes/4 - 1: ErrTooLittleMemory} {
 		small := open(client, 1)
 		small.MemoryBytes = share
-		if err := cmp.Or(small.Refresh(t.Context()), small.Fits()); !errors.Is(err, want) {
+		if err := small.Refresh(t.Context()); !errors.Is(err, want) {
 			t.Errorf("a share of %d bytes for %d gives %v", share, bytes, err)
 		}
 	}
@@ -118,7 +117,19 @@ func TestASmallNodeStartsOnceALargeOneHasDeletedEnough(t *testing.T) {
 		}
 	}
 	small.MemoryBytes = large.Snapshot().Bytes()
-	if err := cmp.Or(small.Refresh(t.Context()), small.Fits()); err != nil {
+	if err := small.Refresh(t.Context()); err != nil {
 		t.Error(err)
+	}
+}
+
+func TestARunningNodeFollowsACatalogOfAnySize(t *testing.T) {
+	client := newClient()
+	large, small := open(client, 1), open(client, 1)
+	small.MemoryBytes = 1000
+	for _, topics := range []int{0, 30} {
+		withTopics(t, large, topics, 1)
+		if err := small.Refresh(t.Context()); err != nil || small.Snapshot().Slots() != large.Snapshot().Slots() {
+			t.Errorf("with %d topics it has %d slots: %v", topics, small.Snapshot().Slots(), err)
+		}
 	}
 }

@@ -13,7 +13,7 @@ import (
 // A catalog that is too large does the same. The node cannot drop that, but has no memory left for lanes beside it.
 //
 // It needs witnesses, as an ill node does: half of the nodes that work must have more room, and enough. So the largest
-// never yields, and the others come back when no such node is left. One that then cannot hold its lanes is shut out.
+// never yields, and the others come back when no such node is left. Groups are then served, whatever that takes.
 
 // overfill is how many times its room a node can hold, by what its tail gives up.
 const overfill = 2

@@ -189,20 +189,22 @@ func (d *Decoder) checkpointParts() CheckpointParts {
 }
 
 func DecodeCheckpoint(object []byte) (*Checkpoint, error) {
-	return CheckpointDecoder(func(*ShardState) error { return nil })(object)
+	return decodeCheckpoint(object, func(d *Decoder) *PartitionState { return new(d.partitionState()) }, (*Decoder).shardState, (*Decoder).History)
 }
 
-// CheckpointDecoder shows each shard to a function before it decodes the next. That may change it, or refuse the rest.
-func CheckpointDecoder(each func(*ShardState) error) func([]byte) (*Checkpoint, error) {
-	return func(object []byte) (*Checkpoint, error) {
-		return decodeCheckpoint(object, func(d *Decoder) *PartitionState { return new(d.partitionState()) }, each, (*Decoder).History)
-	}
+// DecodeBareCheckpoint drops each shard's records before it decodes the next.
+func DecodeBareCheckpoint(object []byte) (*Checkpoint, error) {
+	return decodeCheckpoint(object, func(d *Decoder) *PartitionState { return new(d.partitionState()) }, (*Decoder).bareShard, (*Decoder).History)
+}
+
+func (d *Decoder) bareShard() ShardState {
+	return ShardState{Shard: d.shardState().Shard, Records: map[string][]byte{}}
 }
 
 // DecodeCheckpointOutline checks all that DecodeCheckpoint does, but leaves out the partitions, the records and the history, which are most of a large one.
 func DecodeCheckpointOutline(object []byte) (*Checkpoint, error) {
 	partition, root := new(PartitionState), new(Root).Keep(1)
-	c, err := decodeCheckpoint(object, func(d *Decoder) *PartitionState { d.partitionState(); return partition }, DropRecords, func(d *Decoder) History {
+	c, err := decodeCheckpoint(object, func(d *Decoder) *PartitionState { d.partitionState(); return partition }, (*Decoder).bareShard, func(d *Decoder) History {
 		return History{DecodeList(d, func(d *Decoder) *KeptRoot { d.Root(); return root }), d.PackID()}
 	})
 	if err == nil {
@@ -211,18 +213,10 @@ func DecodeCheckpointOutline(object []byte) (*Checkpoint, error) {
 	return c, err
 }
 
-func decodeCheckpoint(object []byte, partition func(*Decoder) *PartitionState, each func(*ShardState) error, history func(*Decoder) History) (*Checkpoint, error) {
+func decodeCheckpoint(object []byte, partition func(*Decoder) *PartitionState, shard func(*Decoder) ShardState, history func(*Decoder) History) (*Checkpoint, error) {
 	d, err := Unwrap(object, KindCheckpoint)
 	if err != nil {
 		return nil, err
-	}
-	var refusal error
-	shard := func(d *Decoder) ShardState {
-		s := d.shardState()
-		if refusal = cmp.Or(refusal, each(&s)); refusal != nil {
-			d.Fail("is refused")
-		}
-		return s
 	}
 	c := &Checkpoint{
 		Lane:         d.Lane(),
@@ -242,7 +236,7 @@ func decodeCheckpoint(object []byte, partition func(*Decoder) *PartitionState, e
 		Producers:    DecodeList(d, (*Decoder).producerTable),
 	}
 	d.tagged(c.tagged())
-	return c, cmp.Or(refusal, d.Finish())
+	return c, d.Finish()
 }
 
 // A CheckpointPart is some of a checkpoint's producer tables.

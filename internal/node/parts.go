@@ -19,8 +19,7 @@ import (
 
 // joinParts fills in the parts that need the cluster. Nothing runs yet.
 func (n *Node) joinParts() {
-	groupMemory := &lanes.GroupMemory{MaxBytes: n.shards.MostBytes(), OpenBytes: n.shards.Bytes, Expel: n.metadata.Expel}
-	n.metadata.Cluster, n.shards.Fits = n.cluster, groupMemory.Fits
+	n.metadata.Cluster = n.cluster
 	n.admin = metadata.Admin{Catalog: n.catalog, Cluster: n.cluster, Logger: n.logger, Began: time.Now(), FoundLanes: n.catalog.Snapshot().Lanes()}
 	n.clock = storecheck.Clock{Cluster: n.cluster, Store: n.store}
 	n.images = replica.Images{Cluster: n.cluster, Replicas: n.replicas}
@@ -31,7 +30,7 @@ func (n *Node) joinParts() {
 		Feeds: n.source, Replicas: n.replicas, Lost: n.checks.CheckLostLane, Serving: n.serving.Load, Moved: n.metrics.moves,
 	}
 	n.follower = lanes.Follower{
-		Self: n.self.ID, Cluster: n.cluster, Store: n.store, Replicas: n.replicas, Owned: &n.owned, Own: n.owner.Own, Needed: n.dependents.Needed, Groups: groupMemory,
+		Self: n.self.ID, Cluster: n.cluster, Store: n.store, Replicas: n.replicas, Owned: &n.owned, Own: n.owner.Own, Needed: n.dependents.Needed,
 		AwaitFirstRace: func(ctx context.Context) { n.racer.AwaitFirstRace(ctx) }, // the racer is made later
 		Now:            n.now, Logger: n.logger, Taken: n.metrics.takeovers,
 	}

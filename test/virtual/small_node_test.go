@@ -41,70 +41,22 @@ func commitBulkily(t *testing.T, c *virtual.Cluster) (groups []string) {
 	return groups
 }
 
-func awaitShutOut(c *virtual.Cluster, by string, oneOf ...*virtual.Node) {
-	c.Await("a node refuses "+by, func() bool {
-		return slices.ContainsFunc(oneOf, func(n *virtual.Node) bool {
-			_, why := n.Get("/readyz")
-			return strings.Contains(why, "--memory is too small for its cluster: "+by)
-		})
-	})
-}
-
-func TestASmallNodeRefusesGroupsThatItCannotHoldUntilALargerOneHasDeletedSome(t *testing.T) {
+func TestTheLastNodeServesGroupsThatItHadLeftToALargerOne(t *testing.T) {
 	virtual.Run(t, func(t *testing.T, c *virtual.Cluster) {
 		large := c.Start(1)[0]
 		c.CreateTopic(orders, bulkyPartitions)
 		groups := commitBulkily(t, c)
-		large.Stop()
 		small := c.Launch(leastMemory)
-		awaitShutOut(c, "the groups", small)
-		small.Kill()
-
-		large = c.Start(1)[0]
-		admin := c.Client().Admin()
-		c.Await("most groups are deleted", func() bool {
-			_, _ = admin.DeleteGroups(t.Context(), groups[1:]...)
-			left, err := admin.ListGroups(t.Context())
-			return err == nil && len(left) == 1
-		})
-		time.Sleep(time.Minute)
-		large.Stop()
-		c.Start(1, leastMemory)
-		c.Owner(orders, 0)
+		if time.Sleep(30 * time.Second); small.Ready() {
+			t.Fatal("it does not yield")
+		}
+		large.Kill()
+		small.AwaitReady()
+		appendToEach(t, placingProducer(c), orders, 1, "", nil)
 		commits, err := c.Client().Admin().FetchOffsets(t.Context(), groups[0])
 		if last, _ := commits.Lookup(orders, 0); err != nil || last.At != 7 {
 			t.Errorf("the group is at %d: %v", last.At, err)
 		}
-	})
-}
-
-func TestASmallNodeThatIsCutOffFromTheOnlyOtherRefusesItsGroups(t *testing.T) {
-	virtual.Run(t, func(t *testing.T, c *virtual.Cluster) {
-		large := c.Start(1)[0]
-		c.CreateTopic(orders, bulkyPartitions)
-		commitBulkily(t, c)
-		small := c.Launch(leastMemory)
-		time.Sleep(30 * time.Second)
-		if _, why := small.Get("/readyz"); small.Ready() || strings.Contains(why, "too small for its cluster") {
-			t.Fatalf("it does not just yield: %s", why)
-		}
-		small.CutFromPeers()
-		awaitShutOut(c, "the groups", small)
-		small.Kill()
-		if owner := c.Owner(orders, 0); owner != large {
-			t.Errorf("%v has the lane", owner)
-		}
-	})
-}
-
-func TestAStandbyRefusesGroupsThatOutgrowItWhileMostNodesAreAsSmall(t *testing.T) {
-	virtual.Run(t, func(t *testing.T, c *virtual.Cluster) {
-		large := c.Start(1, shapes["one-lane"])[0]
-		c.CreateTopic(orders, bulkyPartitions)
-		small := c.Start(2, shapes["one-lane"], leastMemory)
-		commitBulkily(t, c)
-		awaitShutOut(c, "the groups", small...)
-		large.AwaitReady()
 	})
 }
 
@@ -142,29 +94,20 @@ func deleteTopics(t *testing.T, c *virtual.Cluster, at *virtual.Node, names []st
 }
 
 func TestASmallNodeLeavesWhenTheCatalogOutgrowsItAndComesBackWhenThatFits(t *testing.T) {
-	for name, count := range map[string]int{"it yields": topicsInAShare * 9 / 4, "it is shut out": topicsInAShare * 17 / 4} {
-		t.Run(name, func(t *testing.T) {
-			virtual.Run(t, func(t *testing.T, c *virtual.Cluster) {
-				large := c.Start(1)[0]
-				c.CreateTopic(orders, 1)
-				small := c.Start(1, leastMemory)[0]
-				names := createLongNamed(t, c, large, count)
-				time.Sleep(20 * time.Second) // in which one that is shut out tries again
-				if count > 4*topicsInAShare {
-					awaitShutOut(c, "the topics", small)
-				} else if _, why := small.Get("/readyz"); small.Ready() || strings.Contains(why, "too small for its cluster") {
-					t.Fatalf("it does not just yield: %s", why)
-				}
-				if owner := c.Owner(orders, 0); owner != large {
-					t.Errorf("%v has the lane", owner)
-				}
-				deleteTopics(t, c, large, names)
-				small.AwaitReady()
-				large.Stop()
-				appendToEach(t, placingProducer(c), orders, 1, "", nil)
-			})
-		})
-	}
+	virtual.Run(t, func(t *testing.T, c *virtual.Cluster) {
+		large := c.Start(1)[0]
+		c.CreateTopic(orders, 1)
+		small := c.Start(1, leastMemory)[0]
+		names := createLongNamed(t, c, large, topicsInAShare*9/4)
+		c.Await("the small node yields", func() bool { return !small.Ready() })
+		if owner := c.Owner(orders, 0); owner != large {
+			t.Errorf("%v has the lane", owner)
+		}
+		deleteTopics(t, c, large, names)
+		if time.Sleep(30 * time.Second); !small.Ready() {
+			t.Fatal("it is not ready 30 s after the topics were deleted")
+		}
+	})
 }
 
 func TestTheLastNodeServesWithACatalogThatItHadLeftToALargerOne(t *testing.T) {
@@ -184,7 +127,7 @@ func TestEqualNodesRefuseNothingThatTheyHaveAdmitted(t *testing.T) {
 	virtual.Run(t, func(t *testing.T, c *virtual.Cluster) {
 		nodes := c.Start(3, shapes["three-lanes"], leastMemory)
 		c.CreateTopic(orders, bulkyPartitions)
-		admin, offsets, groups := c.Client(kgo.RequestRetries(0)).Admin(), bulkyOffsets(), 0
+		admin, offsets, groups := c.Client().Admin(), bulkyOffsets(), 0
 		for i := range bulkyGroups {
 			if time.Sleep(100 * time.Millisecond); admin.CommitAllOffsets(t.Context(), fmt.Sprint("job-", i), offsets) == nil {
 				groups++

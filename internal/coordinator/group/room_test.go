@@ -2,9 +2,7 @@ package group
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
-	"maps"
 	"strings"
 	"testing"
 	"time"
@@ -180,35 +178,26 @@ func TestASuccessorLoadsNoMoreGroupsThanItHasRoomFor(t *testing.T) {
 	}
 }
 
-// Their records are small, so nothing before the shard can tell.
-func TestASuccessorClosesAShardWhoseAssignmentsItCannotHold(t *testing.T) {
-	r := newRig(t)
-	r.topics.create("refunds", 10_000)
-	request := r.newReader("a").request()
-	request.Topics = []string{"refunds"}
-	answer(r, r.ConsumerHeartbeat(request))
-	r.maxBytes = 256 << 10
-	r.takeOver()
-	r.Fits = func() error {
-		if r.Bytes() > r.MostBytes() {
-			return errors.New("too much")
-		}
-		return nil
-	}
-	if r.Open(testShard, maps.Clone(r.stored), r.chain); r.IsOpen(testShard) || r.Bytes() != 0 {
-		t.Errorf("it holds %d bytes", r.Bytes())
-	}
-}
-
+// Any node may come to hold the shards that are elsewhere.
 func TestNoNumberOfTakeoversLetsMembersFillMoreThanANodeCanHold(t *testing.T) {
-	r := newRig(t)
-	r.maxBytes = 2 << 20
-	r.takeOver()
-	r.pass(time.Second)
-	answer(r, r.commit(outsider, payments(0), 1))
-	state := r.machine().state
-	state.Hold(int(r.MostBytes()) - r.maxBytes/8)
-	if r.Open(testShard^1, nil, r.chain); state.HasRoom(1) {
-		t.Error("an opening has made more room")
+	for _, elsewhereBytes := range []int32{0, 4 << 20} {
+		r := newRig(t)
+		r.maxBytes = 2 << 20
+		r.elsewhere = func() []format.ShardSize { return []format.ShardSize{{Shard: testShard ^ 2, Bytes: elsewhereBytes}} }
+		r.takeOver()
+		r.pass(time.Second)
+		answer(r, r.commit(outsider, payments(0), 1))
+		state := r.machine().state
+		for range 2000 {
+			for r.Open(testShard^1, nil, r.chain); state.HasRoom(1000); {
+				state.Hold(1000)
+			}
+		}
+		if taken := state.Bytes() + int(elsewhereBytes); taken > r.maxBytes*19/8 {
+			t.Errorf("with %d bytes elsewhere, the groups take %d of %d", elsewhereBytes, taken, r.maxBytes)
+		}
+		if state.Hold(-1000); !state.HasRoom(1000) {
+			t.Error("a member that has left cannot come back")
+		}
 	}
 }

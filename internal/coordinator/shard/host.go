@@ -38,9 +38,6 @@ type Config struct {
 
 // A Host serves the shards whose lanes this node owns. Only Run waits.
 type Host struct {
-	// Fits is asked whenever a shard has opened, and an error closes that again. It may be nil.
-	Fits func() error
-
 	config  Config
 	tenants []*Tenant[Machine]
 	shards  [format.Shards]atomic.Pointer[openShard]
@@ -115,12 +112,6 @@ func (h *Host) reportShortages() {
 	h.fullShards.Store(full)
 }
 
-// Bytes is what the open shards are charged.
-func (h *Host) Bytes() int64 { return h.room.bytes.Load() }
-
-// MostBytes is as much as the node can hold, of what larger ones have admitted.
-func (h *Host) MostBytes() int64 { return int64(h.config.MaxBytes) / needDivisor * mostEighths }
-
 // FullShards is how many have lately had no room for something.
 func (h *Host) FullShards() int { return int(h.fullShards.Load()) }
 
@@ -148,9 +139,6 @@ func (h *Host) Open(id format.Shard, records map[string][]byte, chain Chain) {
 		return
 	}
 	h.replace(id, &openShard{id: id, chain: chain, host: h, contents: loaded, waiting: map[Ticket]*waiter{}})
-	if h.Fits != nil && h.Fits() != nil {
-		h.Close(id)
-	}
 }
 
 // IsOpen reports whether a shard is served just now.

@@ -21,8 +21,8 @@ const (
 
 const needDivisor = 8
 
-// Groups fill a node's whole heap at mostEighths of its room. What it admits beyond its room ends at lastEighths.
-const mostEighths, lastEighths = 20, 18
+// lastEighths of the room is where openings stop granting more. One node can still hold that, with what all shards may add at once.
+const lastEighths = 18
 
 func (n Need) partOf(bytes int) int { return bytes - int(n)*(bytes/needDivisor) }
 
@@ -71,11 +71,14 @@ func (c *contents) maxBytes(need Need) int {
 	bytes := max(c.bytes+need.partOf(r.maxBytes)-taken, need.partOf(r.ownBytes()))
 	// The shards that a node takes over may fill it. What exists keeps its eighths on top of them.
 	// Each opening grants those anew, so the one for what lasts ends at twice the room, and the other at lastEighths.
+	// Both count the whole cluster, since lanes merge. Beyond that, what is given back can be taken again.
 	if openings := r.openings.Load(); openings != c.baseOpenings {
 		c.baseBytes, c.baseOpenings = c.bytes, openings
 	}
-	if need == Resume && int(r.bytes.Load()) <= r.maxBytes/needDivisor*lastEighths || need == Grow && taken <= 2*r.maxBytes {
+	if need == Resume && taken <= r.maxBytes/needDivisor*lastEighths || need == Grow && taken <= 2*r.maxBytes {
 		bytes = max(bytes, c.baseBytes+int(Start-need)*(r.maxBytes/int(format.Shards)/needDivisor))
+	} else if need == Resume {
+		bytes = max(bytes, c.baseBytes)
 	}
 	return min(bytes, need.partOf(MaxBytes))
 }

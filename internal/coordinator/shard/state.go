@@ -14,7 +14,7 @@ const (
 	// what it cannot refuse, up to twice as much, for the shard must fit in one segment's head. See also [State.HasRoomBeside].
 	MaxBytes = format.MaxHeadBytes / 3
 	// RecordOverheadBytes is what a record takes in memory beside its key and value.
-	RecordOverheadBytes = format.RecordOverheadBytes
+	RecordOverheadBytes = 64
 
 	maxAwaited = 4096
 )

@@ -47,7 +47,7 @@ func LoadBare(ctx context.Context, client store.Client, lane format.LaneID, next
 	if next == chain.Nowhere {
 		return NewState(lane), nil
 	}
-	root, err := getRoot(ctx, client, store.Flush, format.CheckpointKey(lane, next), format.CheckpointDecoder(format.DropRecords))
+	root, err := getRoot(ctx, client, store.Flush, format.CheckpointKey(lane, next), format.DecodeBareCheckpoint)
 	if err != nil {
 		return nil, err
 	}
@@ -64,7 +64,7 @@ func restoreBare(root *format.Checkpoint) *State {
 
 // ReadBare folds a lane up to its first empty slot. With an error it returns as much as it has read.
 func ReadBare(ctx context.Context, client store.Client, lane format.LaneID) (_ *State, err error) {
-	follower := Follower{Follower: chain.NewFollower(client, lane, bareLoader{})}
+	follower := Follower{chain.NewFollower(client, lane, bareLoader{})}
 	for more := true; more && err == nil; {
 		more, err = follower.Leap(ctx)
 	}
@@ -90,7 +90,7 @@ func (s *State) Lend() []byte {
 
 // Borrow returns a bare state.
 func Borrow(lane format.LaneID, lent []byte) (*State, error) {
-	root, err := format.CheckpointDecoder(format.DropRecords)(lent)
+	root, err := format.DecodeBareCheckpoint(lent)
 	if err != nil {
 		return nil, err
 	} else if root.Lane != lane {

@@ -69,19 +69,7 @@ func (s *State) SameAs(other *State) bool {
 
 // LoadCheckpoint returns the state in one checkpoint.
 func LoadCheckpoint(ctx context.Context, client store.Client, lane format.LaneID, next format.Position) (*State, error) {
-	return loadCheckpoint(ctx, client, lane, next, nil)
-}
-
-// loadCheckpoint takes a [Follower.Hold].
-func loadCheckpoint(ctx context.Context, client store.Client, lane format.LaneID, next format.Position, hold func(int64) error) (*State, error) {
-	var recordBytes int64
-	root, err := getRoot(ctx, client, store.Flush, format.CheckpointKey(lane, next), format.CheckpointDecoder(func(shard *format.ShardState) error {
-		if hold == nil {
-			return nil
-		}
-		recordBytes += format.RecordsBytes(shard.Records)
-		return hold(recordBytes)
-	}))
+	root, err := GetRoot(ctx, client, store.Flush, format.CheckpointKey(lane, next))
 	if err != nil {
 		return nil, err
 	}
@@ -116,7 +104,6 @@ func restore(c *format.Checkpoint) *State {
 	s.sortPartitions()
 	for _, shard := range c.Shards {
 		s.shards[shard.Shard] = shard.Records
-		s.recordBytes += format.RecordsBytes(shard.Records)
 	}
 	s.restoreProducers(c.Producers)
 	return s

@@ -9,16 +9,10 @@ import (
 )
 
 // A Follower is a [chain.Follower] whose fold is a whole [State].
-type Follower struct {
-	*chain.Follower
-	// Hold is told the [State.RecordBytes] so far while a checkpoint is decoded, and an error ends that. It may be nil.
-	Hold func(recordBytes int64) error
-}
+type Follower struct{ *chain.Follower }
 
 func NewFollower(client store.Client, lane format.LaneID) *Follower {
-	f := &Follower{}
-	f.Follower = chain.NewFollower(client, lane, wholeLoader{f})
-	return f
+	return &Follower{chain.NewFollower(client, lane, wholeLoader{})}
 }
 
 // State is the fold so far, or nil before the first CatchUp.
@@ -34,15 +28,15 @@ func (f *Follower) TakeOver(ctx context.Context, self format.NodeID, nonce forma
 	return state, err
 }
 
-type wholeLoader struct{ f *Follower }
+type wholeLoader struct{}
 
 func (wholeLoader) Strip(*format.Segment) {}
 
-func (l wholeLoader) Load(ctx context.Context, client store.Client, lane format.LaneID, next format.Position) (chain.Fold, error) {
+func (wholeLoader) Load(ctx context.Context, client store.Client, lane format.LaneID, next format.Position) (chain.Fold, error) {
 	if next == chain.Nowhere {
 		return NewState(lane), nil
 	}
-	state, err := loadCheckpoint(ctx, client, lane, next, l.f.Hold)
+	state, err := LoadCheckpoint(ctx, client, lane, next)
 	if err != nil {
 		return nil, err
 	}

@@ -157,7 +157,6 @@ func (s *State) release(r *format.Release) error {
 		s.departed[name] = r.LaneOf(i)
 	}
 	for _, shard := range r.Parcel.Shards {
-		s.recordBytes -= format.RecordsBytes(s.shards[shard.Shard])
 		delete(s.shards, shard.Shard)
 	}
 	s.sortPartitions()
@@ -190,7 +189,6 @@ func (s *State) adopt(a format.Adoption) error {
 			return format.Damaged("adopts shard %d, which is here already", shard.Shard)
 		}
 		s.shards[shard.Shard] = maps.Clone(shard.Records)
-		s.recordBytes += format.RecordsBytes(shard.Records)
 	}
 	s.sortPartitions()
 	return nil

@@ -26,8 +26,6 @@ type State struct {
 	partitions map[format.Partition]*Partition
 	order      []format.Partition // the keys of partitions, sorted
 	shards     map[format.Shard]map[string][]byte
-	// recordBytes is the sum of [format.RecordBytes] over those.
-	recordBytes int64
 	// sharings counts the calls of Share, which may run side by side.
 	sharings atomic.Uint64
 
@@ -126,9 +124,6 @@ func (s *State) ProducerEntries() (entries int) {
 // Shards returns the lane's shards in order.
 func (s *State) Shards() []format.Shard { return slices.Sorted(maps.Keys(s.shards)) }
 
-// RecordBytes is about what the shards' records take in memory.
-func (s *State) RecordBytes() int64 { return s.recordBytes }
-
 // Records returns a copy of a shard's records.
 func (s *State) Records(shard format.Shard) map[string][]byte { return maps.Clone(s.shards[shard]) }
 
@@ -200,7 +195,6 @@ func (s *State) applyRun(run *format.Run, from int32) error {
 
 func (s *State) applyShardRecord(r format.ShardRecord) error {
 	records := s.shards[r.Shard]
-	s.recordBytes += format.RecordBytes(r.Key, r.Value) - format.RecordBytes(r.Key, records[r.Key])
 	switch {
 	case records == nil:
 		return format.Damaged("writes to shard %d, which is not on the lane", r.Shard)

@@ -82,20 +82,3 @@ func TestAWideCargoLeavesInSeveralParcels(t *testing.T) {
 		t.Errorf("the first has %d partitions, and leaves %d", len(first.Partitions), len(rest.Partitions))
 	}
 }
-
-func TestAStateKnowsWhatItsRecordsTake(t *testing.T) {
-	s, other := withThreeEvents(t), format.ShardState{Shard: 2, Records: map[string][]byte{"c": {1, 2, 3}}}
-	for i, segment := range []format.Segment{
-		{Placement: format.Placement{CatalogSlots: 2, Shards: []format.Shard{1}}},
-		{ShardRecords: []format.ShardRecord{{Shard: 1, Key: "a", Value: []byte{1}}, {Shard: 1, Key: "b", Value: []byte{1}}}},
-		{ShardRecords: []format.ShardRecord{{Shard: 1, Key: "a", Value: []byte{1, 2}}, {Shard: 1, Key: "b"}, {Shard: 1, Key: "never"}}},
-		{Upkeep: format.Upkeep{Adoptions: []format.Adoption{{From: format.LaneSlot{Lane: 1}, Parcel: format.Parcel{Shards: []format.ShardState{other}}}}}},
-		{Upkeep: format.Upkeep{Release: &format.Release{To: 1, Parcel: format.Parcel{Shards: []format.ShardState{{Shard: 1}}}}}},
-	} {
-		commit(t, s, segment)
-		want := format.RecordsBytes(s.Records(1)) + format.RecordsBytes(s.Records(2))
-		if restored := restore(s.checkpoint()); s.RecordBytes() != want || restored.RecordBytes() != want {
-			t.Errorf("after segment %d it counts %d bytes of %d, and its checkpoint %d", i, s.RecordBytes(), want, restored.RecordBytes())
-		}
-	}
-}

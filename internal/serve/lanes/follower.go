@@ -33,7 +33,6 @@ type Follower struct {
 	Store    *driver.Driver
 	Replicas *replica.Replicas
 	Owned    *laneio.Owned
-	Groups   *GroupMemory
 	// AwaitFirstRace comes before each step that may take a lane over.
 	AwaitFirstRace func(context.Context)
 	// Needed is [Dependents.Needed].
@@ -94,20 +93,15 @@ func (f *Follower) loopOnLane(ctx context.Context, id format.LaneID, offers <-ch
 	delete(f.offers, id)
 }
 
-// Follow returns the lane's state if it takes the lane over, and nil if its role ends or the lane does not fit.
+// Follow returns the lane's state if it takes the lane over, and nil if its role ends.
 func (f *Follower) Follow(ctx context.Context, id format.LaneID, offers <-chan []byte) *fold.State {
 	successor := roles.NewSuccessor(f.Store, id, f.Self, f.Now, format.NewNonce)
 	successor.AskPeers = func(followed bool) func() format.Position {
 		return f.witnesses.ask(ctx, id, f.Cluster.View().Nodes, successor.State().Owner, followed, f.AskSeen)
 	}
 	cold := f.Replicas.ReadToTake(id, successor.State)
-	successor.Hold = func(recordBytes int64) error { return f.Groups.follow(id, recordBytes) }
-	defer f.Groups.charge(id, 0)
-	for ctx.Err() == nil && f.Groups.Fits() == nil {
+	for ctx.Err() == nil {
 		f.witnesses.note(id, successor.Seen())
-		if state := successor.State(); state != nil && f.Groups.follow(id, state.RecordBytes()) != nil {
-			return nil
-		}
 		changed := f.Cluster.Changed.Next()
 		role := f.Cluster.View().Lane(id).Role
 		if role.Action == routing.Ignore {
@@ -132,7 +126,6 @@ func (f *Follower) Follow(ctx context.Context, id format.LaneID, offers <-chan [
 			case <-ctx.Done():
 			}
 		} else if won := f.step(ctx, id, successor, role); won != nil {
-			f.Groups.win(id, won.RecordBytes())
 			return won
 		}
 	}

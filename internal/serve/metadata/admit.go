@@ -10,7 +10,7 @@ import (
 	"driftlog/internal/format"
 )
 
-// Admitted reports whether the node can read the catalog, has the memory for it and for its groups, and meets the cluster's security.
+// Admitted reports whether the node can read the catalog, and meets the cluster's security.
 func (t *Tracker) Admitted() bool { return t.admitted.Load() }
 
 // Admit secures the cluster if this is its first node to authenticate, and refuses to go on if the
@@ -20,7 +20,7 @@ func (t *Tracker) Admit(ctx context.Context) error {
 		return err
 	}
 	offered, policy := t.Security, t.Catalog.Snapshot().Policy()
-	if err := t.admission(); err != nil {
+	if err := t.Catalog.Snapshot().Admits(offered); err != nil {
 		return err
 	}
 	cluster := policy.Security()
@@ -67,18 +67,7 @@ func (t *Tracker) warnOfEarlierUsers() {
 
 // CheckAdmission shuts a running node out, for good, once the catalog no longer admits it.
 func (t *Tracker) CheckAdmission() {
-	if err := t.admission(); err != nil {
-		t.Expel(err)
-	}
-}
-
-func (t *Tracker) admission() error {
-	return cmp.Or(t.Catalog.Snapshot().Admits(t.Security), t.Catalog.Fits())
-}
-
-// Expel shuts a running node out, for good. It does not wait.
-func (t *Tracker) Expel(reason error) {
-	if t.admitted.Swap(false) {
-		t.ShutOut <- reason
+	if err := t.Catalog.Snapshot().Admits(t.Security); err != nil && t.admitted.Swap(false) {
+		t.ShutOut <- err
 	}
 }
