@@ -23,17 +23,17 @@ func leastMemory(c *node.Config) { c.MemoryBytes = 128 << 20 }
 
 const bulkyGroups, bulkyPartitions = 320, 32
 
-func bulkyOffsets() kadm.Offsets {
+func bulkyOffsets(metadataBytes int) kadm.Offsets {
 	offsets := kadm.Offsets{}
 	for p := range int32(bulkyPartitions) {
-		offsets.Add(kadm.Offset{Topic: orders, Partition: p, At: 7, Metadata: strings.Repeat("m", 4000)})
+		offsets.Add(kadm.Offset{Topic: orders, Partition: p, At: 7, Metadata: strings.Repeat("m", metadataBytes)})
 	}
 	return offsets
 }
 
 // commitBulkily makes groups that take 40 MiB.
 func commitBulkily(t *testing.T, c *virtual.Cluster) (groups []string) {
-	admin, offsets := c.Client().Admin(), bulkyOffsets()
+	admin, offsets := c.Client().Admin(), bulkyOffsets(4000)
 	for i := range bulkyGroups {
 		groups = append(groups, fmt.Sprint("job-", i))
 		c.Await("a commit is taken", func() bool { return admin.CommitAllOffsets(t.Context(), groups[i], offsets) == nil })
@@ -68,7 +68,7 @@ func createLongNamed(t *testing.T, c *virtual.Cluster, at *virtual.Node, count i
 	broker := c.Client(kgo.SeedBrokers(at.Address)).SeedBrokers()[0]
 	for asked := 0; asked < count && len(names) == asked; {
 		request := kmsg.NewPtrCreateTopicsRequest()
-		for ; asked < count && len(request.Topics) < 1000; asked++ {
+		for ; asked < count && len(request.Topics) < 250; asked++ {
 			request.Topics = append(request.Topics, kmsg.CreateTopicsRequestTopic{Topic: fmt.Sprintf("%0240d", asked), NumPartitions: 1, ReplicationFactor: -1})
 		}
 		reply, err := request.RequestWith(t.Context(), broker)
@@ -127,13 +127,13 @@ func TestEqualNodesRefuseNothingThatTheyHaveAdmitted(t *testing.T) {
 	virtual.Run(t, func(t *testing.T, c *virtual.Cluster) {
 		nodes := c.Start(3, shapes["three-lanes"], leastMemory)
 		c.CreateTopic(orders, bulkyPartitions)
-		admin, offsets, groups := c.Client().Admin(), bulkyOffsets(), 0
+		admin, offsets, groups := c.Client().Admin(), bulkyOffsets(1000), 0
 		for i := range bulkyGroups {
 			if time.Sleep(100 * time.Millisecond); admin.CommitAllOffsets(t.Context(), fmt.Sprint("job-", i), offsets) == nil {
 				groups++
 			}
 		}
-		if groups < bulkyGroups/20 || groups > bulkyGroups/4 {
+		if groups < bulkyGroups/4 || groups > bulkyGroups*3/4 {
 			t.Fatalf("%d groups fill the room", groups)
 		}
 		if made := len(createLongNamed(t, c, nodes[0], 2*topicsInAShare)); made < topicsInAShare*9/10 || made > topicsInAShare*11/10 {
