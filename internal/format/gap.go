@@ -19,9 +19,13 @@ func (p *PartitionState) ReadableFrom(committed bool) int64 {
 
 // MoveStart never moves it back.
 func (p *PartitionState) MoveStart(t Trim) {
-	if t.Start > p.Start {
-		p.Start, p.Parts.Gap = t.Start, t.Gap
+	if t.Start <= p.Start {
+		return
 	}
+	if t.Gap == (Gap{}) && t.Start == p.Parts.MarkedTo { // its writer could not read that marker, or is of an earlier build
+		t.Gap = Gap{Markers: 1, Hidden: 1}
+	}
+	p.Start, p.Parts.Gap = t.Start, t.Gap
 }
 
 // DropHints leaves what an earlier build would have stored. It does not change the partitions' states, which may be shared.

@@ -5,6 +5,7 @@ package virtual_test
 import (
 	"errors"
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -12,6 +13,8 @@ import (
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kgo"
 
+	"driftlog/internal/store"
+	"driftlog/test/known"
 	"driftlog/test/virtual"
 )
 
@@ -88,4 +91,36 @@ func TestAConsumerSkipsNothingOnceAllThatItHasReadHasExpired(t *testing.T) {
 			})
 		})
 	}
+}
+
+// deleteUnread deletes packed events while the store answers no get from a pack.
+func deleteUnread(t *testing.T, c *virtual.Cluster, before int64) *scriptedReader {
+	r := startReader(t, c, 3, 11)
+	time.Sleep(5 * time.Minute)
+	defer c.Store.Fault(func(request virtual.Request, fate *virtual.Fate) {
+		fate.Lost = request.Op == store.Get && strings.Contains(request.Key, "packs/")
+	})()
+	r.deleteBefore(before)
+	return r
+}
+
+func TestAReaderAtTheLastMarkerIsNotOutOfRangeThoughTheTrimCouldReadNothing(t *testing.T) {
+	virtual.Run(t, func(t *testing.T, c *virtual.Cluster) {
+		r := deleteUnread(t, c, 8)
+		r.want(7, 5*time.Second, 8, 7)
+		r.uncommitted = true
+		if err := kerr.ErrorForCode(r.ask(6).ErrorCode); err != kerr.OffsetOutOfRange {
+			t.Errorf("a reader that has missed an event gets %v", err)
+		}
+	})
+}
+
+func TestAReaderAtAnEarlierMarkerIsNotOutOfRangeThoughTheTrimCouldReadNothing(t *testing.T) {
+	virtual.Run(t, func(t *testing.T, c *virtual.Cluster) {
+		if err := kerr.ErrorForCode(deleteUnread(t, c, 2).ask(1).ErrorCode); err == kerr.OffsetOutOfRange {
+			known.Shows(t, "commit-at-a-deleted-marker", "a reader that has missed only a marker gets %v", err)
+		} else if err != nil {
+			t.Error(err)
+		}
+	})
 }
