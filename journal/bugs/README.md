@@ -182,7 +182,8 @@ T transactions, H a hang, S security, M memory, P a promise of time, and C a tes
 | [topics-kept-for-ever](topics-kept-for-ever.md) | A move is slow beside many topics that are kept for ever |
 | [close-skips](close-skips.md) | librdkafka's close() commits past unread events of a transactional topic |
 | [kafka-go-reads-aborted](kafka-go-reads-aborted.md) | kafka-go read aborted events under ReadCommitted |
-| [commit-at-a-deleted-marker](commit-at-a-deleted-marker.md) | A commit at a deleted marker was out of range |
+| [commit-at-a-deleted-marker](commit-at-a-deleted-marker.md) | A commit at a deleted marker was out of range (open) |
+| [equal-nodes-shut-out](equal-nodes-shut-out.md) | Equal nodes admitted more groups than they could hold, and then all stopped |
 | [prepare-after-commit](prepare-after-commit.md) | An answered commit was described as PrepareCommit |
 | [commits-that-clients-give-up](commits-that-clients-give-up.md) | Commits that clients give up, at a frozen or a dead node (open) |
 | [kafkajs-commit-fails](kafkajs-commit-fails.md) | KafkaJS's commit failed if a marker took 15 s |
@@ -276,7 +277,7 @@ T transactions, H a hang, S security, M memory, P a promise of time, and C a tes
 | [taken-while-subscribing](taken-while-subscribing.md) | Two members hold a partition after one has changed its subscription (open) |
 | [librdkafka-lost-sessions](librdkafka-lost-sessions.md) | librdkafka loses its session at a frozen coordinator (open) |
 | [rolling-restart-librdkafka](rolling-restart-librdkafka.md) | A slow hand-over ends a connection with requests in flight (open) |
-| [late-reads-on-idle-cores](late-reads-on-idle-cores.md) | An event was late when two owners froze in turn (open) |
+| [late-reads-on-idle-cores](late-reads-on-idle-cores.md) | An event was late when two owners froze in turn |
 | [delayed-commit](delayed-commit.md) | A commit that a cut had held replaced a later one (narrowed) |
 | [two-rules-of-lag](two-rules-of-lag.md) | The commands and the metric disagreed about lag |
 | [stays-at-old-addresses](stays-at-old-addresses.md) | Consumers in no group stay at the old addresses (open) |

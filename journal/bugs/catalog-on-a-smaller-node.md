@@ -14,10 +14,16 @@ The same node now peaks at 79 MiB, and fails `/readyz`. Each figure is of one ru
 
 That left `inherited-catalog`. A node that yielded still held the catalog, which can be larger than its memory. And it worked if no larger node did: that one then reached 180 MiB.
 
-**Fix.** The second option won after all, and yielding for the catalog is gone. Past twice its share a node does not start, and a running one is shut out. It refuses a checkpoint of over four times by its listed size, or before it folds it, and stops reading slots there.
+**The second fix.** The second option won for a time, and yielding for the catalog went. Past twice its share a node does not start, and a running one is shut out. It refuses a checkpoint of over four times by its listed size, or before it folds it, and stops reading slots there.
 
 The way out is a larger node, which can delete topics. But a small one would then still have met the old checkpoint. So a catalog of over 16 MiB now gets a new one whenever it falls below a power of two.
 
-**Tests.** `TestANodeDoesNotServeWithACatalogOfOverTwiceItsShare`, `TestANodeDoesNotLoadACatalogThatIsFarTooLarge`, `TestASmallNodeStartsOnceALargeOneHasDeletedEnough`, `TestASmallNodeLeavesWhenTheCatalogOutgrowsIt`.
+**What that broke.** An independent reading found that such a node stayed out after the catalog had shrunk (`shut-out-for-good`), and was not there when the larger ones died.
+Whoever could create topics at a larger node could so stop the smaller ones for good.
 
-**Cost.** Such a node needs a restart, and is not there when the larger ones die. Whoever may create topics at a node with over twice the memory can so shut out the smaller ones.
+**Now** a running node yields again, and follows a catalog of any size. Only a node that is starting refuses one, past four times its share, which is its whole heap.
+We also weighed having a node that is shut out start afresh in its own process. That needs a node's whole life to be repeatable, and would still have stopped the last node.
+
+**Tests.** `TestANodeDoesNotStartWithACatalogOfOverFourTimesItsShare`, `TestANodeDoesNotLoadACatalogThatIsFarTooLarge`, `TestARunningNodeFollowsACatalogOfAnySize`, `TestASmallNodeStartsOnceALargeOneHasDeletedEnough`, and those in `test/virtual/small_node_test.go`.
+
+**What is left.** `inherited-catalog` is open again: a node can hold more than its share, and pass `--memory`. `TestANodeHoldsNoMoreOfTheCatalogThanItsShare` is expected to fail.

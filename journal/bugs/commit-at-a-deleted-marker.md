@@ -31,7 +31,13 @@ It now gets 5 s, or half of the request's time: `TestATransactionalPartitionIsTr
 A trim of a partition that has had transactions first reads one chunk, of about 256 KiB at most, and more if that has only aborted events. Neighbours share their gets. Other partitions read nothing.
 Each partition's state takes 24 more bytes of memory. The fields are hints, which 5b3c11be skips.
 
-## Where it does as Kafka does
+## What is left
 
-The reader is told that it is out of range if the gap is not known: an earlier build made the trim, or wrote the checkpoint or the move since the partition's last marker; the deleted events could not be read in time; or the reader is over 32 chunks of aborted events back.
+This is open, as `commit-at-a-deleted-marker`. The reader is told that it is out of range if the gap is not known: an earlier build made the trim, or wrote the checkpoint or the move since the partition's last marker; the deleted events could not be read in time; or the reader is over 32 chunks of aborted events back.
 A client that compares its commit with ListOffsets, and resets by itself, asks no node about the gap.
+
+The commonest case needs no read: a trim that ends just after the partition's last marker. The fold now gives such a trim a gap of one, whoever wrote it (`TestAReaderAtTheLastMarkerIsNotOutOfRangeThoughTheTrimCouldReadNothing`).
+`TestAReaderAtAnEarlierMarkerIsNotOutOfRangeThoughTheTrimCouldReadNothing` is expected to fail.
+
+We did not have a trim refused when its read fails. A trim is how an operator gets readers past a pack that is lost or not served, and retention would stop at such a pack.
+Nor would that help with an earlier build's trims, whose events are gone. While gets hang, DeleteRecords still waits up to 5 s, or half of its timeout, for that read. No promise bounds that time.

@@ -11,6 +11,11 @@ So rule 3 is unchanged. Merely to load the older one would have had a follower t
 
 **Cost.** Such a takeover reads the headers between the two checkpoints. Only `verify` is sure to name the damaged one, which the new owner soon replaces.
 
+**That fix was incomplete,** as an independent reading found. A replica's leap and `ReadBare` loaded checkpoints by a path of their own, and still failed. All now go through `loadNewest`.
+And once the new owner had written a checkpoint, its sweep kept the damaged one as the spare, and deleted the sound one with its segments. A sweep now reads an inherited spare whole before it deletes what is older.
+If that read fails it deletes nothing, until the owner has two checkpoints of its own. It costs one more read of a checkpoint for each takeover.
+The tests are `TestReadersPassOverADamagedCheckpoint` and `TestASweepKeepsASoundCheckpointUntilTwoNewerOnesAreSound`.
+
 **What is left.** That does not help with a part that both checkpoints share. Nor can a lane go on past a lost segment, whose header alone said which offsets and sequences it took, and what it deleted.
 
 **Tests.** `TestALaneWhoseNewestCheckpointIsDamagedIsTakenOverFromTheOlder`. `TestALargeCheckpointIsStoredInFragmentsAndDeletedWithThem` had pinned the refusal, and now asks for it once both checkpoints lack a fragment.

@@ -1,6 +1,6 @@
 # An event was late when two owners froze in turn
 
-**This bug is open, as `late-reads-on-idle-cores`.** Nothing is lost.
+**This bug is fixed for a cluster of up to eight nodes.** Nothing is lost.
 
 **How it showed.** In [a fault run](../check-of-promises.md), two reads took 2.3 and 2.4 s just after two owners had frozen 0.9 s apart. The checker named them `late-under-load`, and they were not traced.
 
@@ -16,9 +16,11 @@ But it had begun to read the lane from the store only at 0.9 s, and that took up
 | 0.3 s, as the successor does | 150 | 1 | 1.75 s |
 | **0.5 s** | 120 | 0 | 1.65 s |
 
-**Next:** take the last row, in `planVacancy`. It leaves the store to a takeover after a kill, which is mostly over by then. It was built and measured, but is not in the product: it gives the simulator new schedules, and there was no time to check those.
-Its cost is that every node of up to eight reads a lane whose takeover lasts 0.5 to 0.9 s. In a larger cluster the second reader is chosen only once the first has failed, so it would not help there.
+**The fix** is the last row, in `planVacancy`. It leaves the store to a takeover after a kill, which is mostly over by then.
 
-**The test** is `TestEveryNodeOfAFewGetsReadyForReadersBeforeTheSuccessorIsNamed`. It shows the cause.
+**The cost.** Every node of up to eight now reads a lane whose takeover lasts 0.5 to 0.9 s, as it did for a longer one.
 
+**The tests.** `TestEveryNodeOfAFewGetsReadyForReadersBeforeTheSuccessorIsNamed` fails without it. `TestAnEventIsReadableWithinTwoSecondsThoughOwnersFreezeInTurn` is the trace, which seldom failed before.
+
+**What is left,** under `late-under-load`. In a larger cluster the second reader is chosen only once the first has failed, and then begins to read.
 We did not try to reproduce two other reports: [a failure that met a hand-over](../release-check.md), and [readers that were not sent elsewhere in time](../judging-transactions.md#the-late-reads).

@@ -63,6 +63,8 @@ A larger node that is cut off alone does not count. It has no witness if it cann
 
 ## A refusal
 
+**This was taken out again,** with its tests, since it [could stop a whole cluster of equal nodes](equal-nodes-shut-out.md). Both bugs are open, with the expected failures that they had before.
+
 Such a node loaded all groups, whatever that took (`inherited-groups`, `small-and-cut-off`). We had held that better than a lane which nobody serves. But under a container's limit nobody serves it either, and no message says why.
 
 **Fix** (`internal/serve/lanes/group_memory.go`). A node counts its open shards, and the records of the lanes that it follows, shard by shard as it decodes them. Past two and a half times its room it is shut out, as for weak security flags.
@@ -90,6 +92,3 @@ Each opening of a shard gave members another eighth of the room, without end. A 
 
 **Cost.** A cluster whose nodes are all that small serves nothing until one has more memory. A small node that was only cut off needs a restart too.
 So can equal nodes, if three or more filled their rooms while cut off from each other and their lanes then merge.
-
-**What is left.** A checkpoint is downloaded whole before it is judged, by a successor and by a replica. Its size in the listing could refuse it sooner, which was not tried.
-`TestAFollowerDownloadsNoCheckpointThatItCannotHold` is the expected failure, `inherited-groups`.

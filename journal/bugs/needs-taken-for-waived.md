@@ -13,3 +13,8 @@ To put the object before the first needs would also have closed the gap, but wou
 **The cost.** In a lane with needs, an epoch's first milestone comes one get later. If the store fails that get just after a waiver, the operator has to waive again at the next cold start.
 
 **The test** is `TestNeedsAreKeptAndListedThoughTheirOwnerCrashedBeforeItListedThem`.
+
+## A stop undid a waiver
+
+An independent reading found the reverse. If the first owner after a waiver stopped before it had dropped the needs, it still left a milestone, and the next owner took that to mean that nothing was waived.
+An epoch now leaves no milestone until it has settled its inherited needs. One that is stopped within its first few round trips so leaves only its receipt. The test is `TestAStopJustAfterAWaiverDoesNotUndoIt`.

@@ -54,7 +54,7 @@ We take that for the machine's host, and did not find what it was doing. `make c
 - A run of mixed builds had one early PRODUCER_FENCED.
 - A stop just after a waiver may put a milestone that brings the needs back.
 - A stock consumer in no group stays at the old addresses once all nodes are replaced, so `chaos-all-features` still sets a client's timer. It is [listed](../bugs/stays-at-old-addresses.md).
-- [A fix](../set-aside/late-reads.patch) for `late-reads-on-idle-cores` cut its worst case from 2.01 s to 1.65 s in virtual time. The simulator has not run it.
+- [A fix](../bugs/late-reads-on-idle-cores.md) for late reads cut their worst case from 2.01 s to 1.65 s in virtual time. It has since been taken.
 
 ## A last reading
 
