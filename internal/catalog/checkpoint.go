@@ -44,7 +44,7 @@ func listCheckpoints(ctx context.Context, client store.Client, class store.Class
 func (c *Catalog) readCheckpoint(ctx context.Context, client store.Client) (*Snapshot, error) {
 	listing, _ := listCheckpoints(ctx, client, store.Flush, keptCheckpoints)
 	for _, object := range listing {
-		if err := c.holds(int(object.Size)*(textCopies-1)); err != nil { // it has more than text
+		if err := c.holds(int(object.Size) * (textCopies - 1)); err != nil { // it has more than text
 			return nil, err
 		}
 		got := store.Do(ctx, client, store.Request{Op: store.Get, Class: store.Flush, Key: object.Key})
