@@ -88,7 +88,5 @@ Each opening of a shard gave members another eighth of the room, without end. A 
 | Refuse only the lane that does not fit. | Lanes merge, and a standby's lane grows under it. Each would need a refusal of its own. |
 | Keep groups' records in the store. | That is a new format. Not tried. |
 
-**Tests.** `test/virtual/small_node_test.go`, `TestAFollowerDecodesNoShardPastTheOneThatIsRefused`, `TestASuccessorClosesAShardWhoseAssignmentsItCannotHold`, `TestNoNumberOfTakeoversLetsMembersFillMoreThanANodeCanHold`.
-
 **Cost.** A cluster whose nodes are all that small serves nothing until one has more memory. A small node that was only cut off needs a restart too.
 So can equal nodes, if three or more filled their rooms while cut off from each other and their lanes then merge.
