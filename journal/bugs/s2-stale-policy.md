@@ -44,6 +44,17 @@ A producer and a consumer of each of seven clients started 20 s into an outage o
 With either, kafka-go's producer reported that its topic does not exist, since it asks only for all topics. Before Metadata v13 no error can stand for that list, so a node can tell it, deny it or hang up.
 An answer for each client would not mend that, and whoever has an old password could pose as the client that is told most. To invent partitions would send keyed events to the wrong ones.
 
+**Tried, and not kept: holding the login.** A node in doubt checked the password, and kept its answer back until the doubt ended. We hoped that clients would take it for a slow node.
+A producer and a consumer of each of eight clients started 20 s into an outage, on three nodes with TLS and ACLs. There was one run of each.
+
+| outage | as it is | with logins held |
+|---|---|---|
+| 45 s | all sixteen went on | all sixteen went on |
+| 150 s | KafkaJS's producer exited, and its consumer had read nothing 38 s after it | the producers and consumers of kafka-python, aiokafka and KafkaJS exited |
+
+So it only moves the first attempt's harm to longer outages. A limit on the wait would spare those clients, and let the deleted user in after that time. A held client also hears of no other node.
+What the bug gives away is the nodes' addresses, and the names and partitions of topics that the user was allowed to see when the node last read the catalog. We judge that less than programs that exit whenever the store is away for minutes.
+
 To a node that is cut off, a user who has been deleted since and one who has not are the same bytes, so it treats both alike. To name no topics would tell a consumer of a pattern that its topics are gone.
 
 ## A node that has lost its peers too
