@@ -16,12 +16,12 @@ A paused client's machine still acknowledges replies and keep-alives. So after 2
 | Every witness's machine has owed an answer for 400 ms and two round trips. | A site that goes down, while an idle client elsewhere still has its connection. |
 | Two clients, by address and `client.id`, fell silent together. | One bad client, and machines that die one after another. |
 | No request of any kind has come since. | A node that new clients can reach. |
-| One of those machines has kept sending requests to a neighbour meanwhile. | A failure on the clients' side. |
+| One of those clients has kept sending requests to a neighbour meanwhile. | A failure on the clients' side. |
 | If it is one machine, its clients had come steadily. | A verdict that their silence would not have led to anyway, 3 s later. |
 
 It comes back when a witness answers or a client comes. Otherwise it waits a minute for one machine, and for several until their connections time out.
 
-A node tells its neighbours at each tick which machines it has had requests from, as 32-bit hashes of their addresses. A ping has no room for a field that commit 5b3c11be would skip, so that travels as an offer for a lane that cannot exist.
+A node tells its neighbours at each tick which machines it has had requests from, as 32-bit hashes of address and `client.id`. A ping has no room for a field that commit 5b3c11be would skip, so that travels as an offer for a lane that cannot exist.
 Old nodes drop it and send none, so a node whose neighbours are all old takes the 3.5 s.
 
 ## What the first form broke
@@ -35,6 +35,18 @@ So a silent machine itself must be heard elsewhere, in each 200 ms of its debt a
 The second form sent a set of 256 bits. The same test gave the other machine an address with the silent one's bit, and all of it came back: 125 events stored twice, and 197 failed sends. With 180 busy machines, half of all addresses would match.
 Now whole hashes are sent, which one pair in four billion shares. `TestNoOtherMachinePassesForASilentOne` fails with the bits.
 A node still collects them in 256 places, and tells of the first in each place at each tick. So a crowd can hide a machine, which leaves the 3.5 s, but cannot pass for it.
+
+## Behind a NAT
+
+The third form hashed only the address. An independent test of applications then put both machines behind one NAT, and the harm came back: 18 and 31 events stored twice in two runs of four blinks, and about 280 failed sends in each.
+Now the hash has the `client.id` too, so one of the silent clients itself must be heard elsewhere. The same script then stored nothing twice, and no send failed.
+`TestNoNodeLeavesTheMapsWhenOneMachineBehindANATLosesItsNetworkForAMoment` fails without that.
+
+The cost is that another client of the same machine no longer proves a cut, and that a crowd of clients can hide one as a crowd of machines could. Both leave the 3.5 s.
+
+**What is left is open, as `namesake-behind-a-nat`:** the other machine has a client with the same `client.id`, such as a library's default, and no connection to this node. Nothing that a plain producer sends tells the two apart.
+Two ways to narrow it were not built. Requiring two silent clients to be heard would still fail for two copies of one application, and would miss more true cuts.
+A neighbour could withhold an address whose other connections owe it an answer, but the silent machine need have none there. Taking the roll call out would end it, and bring back late reads and commits at every such cut.
 
 ## Wrong guesses
 

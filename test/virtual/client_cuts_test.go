@@ -13,14 +13,15 @@ import (
 	"github.com/twmb/franz-go/pkg/kgo"
 	"github.com/twmb/franz-go/pkg/kmsg"
 
+	"driftlog/test/known"
 	"driftlog/test/virtual"
 )
 
 const spread = 24
 
 // keepAppending has a new client append to the first partitions ten times a second, until the test ends.
-func keepAppending(t *testing.T, c *virtual.Cluster, partitions int32) virtual.Client {
-	producer := placingProducer(c)
+func keepAppending(t *testing.T, c *virtual.Cluster, partitions int32, options ...kgo.Opt) virtual.Client {
+	producer := c.Client(append(options, kgo.RecordPartitioner(kgo.ManualPartitioner()), kgo.ProducerBatchCompression(kgo.NoCompression()))...)
 	go func() {
 		for ; t.Context().Err() == nil; time.Sleep(100 * time.Millisecond) {
 			for p := range partitions {
@@ -120,6 +121,41 @@ func TestNoNodeLeavesTheMapsWhenItsOnlyClientsLoseTheirNetworkForAMoment(t *test
 					}
 				}
 			}
+		}
+	})
+}
+
+// leavesAtABlinkBehindANAT has one machine with two clients lose its network for 2.5 s. Another at the same address goes on, at one node.
+func leavesAtABlinkBehindANAT(t *testing.T, c *virtual.Cluster, otherID string) bool {
+	c.Start(3, shapes["three-lanes"])
+	c.CreateTopic(orders, spread)
+	keepAppending(t, c, 1, kgo.ClientID(otherID))
+	c.BehindNAT = true
+	blinking := []virtual.Client{keepAppending(t, c, spread, kgo.ClientID("tills")), keepAppending(t, c, spread, kgo.ClientID("stock"))}
+	time.Sleep(10 * time.Second)
+	for _, client := range blinking {
+		time.AfterFunc(2500*time.Millisecond, client.Host.Unplug())
+	}
+	for began := time.Now(); time.Since(began) < 3*time.Second; time.Sleep(100 * time.Millisecond) {
+		if slices.ContainsFunc(c.Nodes(), func(n *virtual.Node) bool { return n.Metric("driftlog_unvisited") > 0 }) {
+			return true
+		}
+	}
+	return false
+}
+
+func TestNoNodeLeavesTheMapsWhenOneMachineBehindANATLosesItsNetworkForAMoment(t *testing.T) {
+	virtual.Run(t, func(t *testing.T, c *virtual.Cluster) {
+		if leavesAtABlinkBehindANAT(t, c, "audit") {
+			t.Error("a node has left")
+		}
+	})
+}
+
+func TestNoNodeLeavesTheMapsWhenAClientWithANamesakeBehindItsNATLosesItsNetworkForAMoment(t *testing.T) {
+	virtual.Run(t, func(t *testing.T, c *virtual.Cluster) {
+		if leavesAtABlinkBehindANAT(t, c, "tills") {
+			known.Shows(t, "namesake-behind-a-nat", "a node has left")
 		}
 	})
 }

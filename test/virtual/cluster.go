@@ -35,6 +35,8 @@ type Cluster struct {
 	Store   *Store
 	// ClientOptions go to every client that is made from now on.
 	ClientOptions []kgo.Opt
+	// BehindNAT gives all clients that are made from now on the address of the last one.
+	BehindNAT bool
 
 	t   *testing.T
 	rig *network.Host
@@ -134,7 +136,9 @@ func (c *Cluster) Await(what string, holds func() bool) {
 func (c *Cluster) ClientHost() *network.Host {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.lastClient = c.lastClient.Next()
+	if !c.BehindNAT {
+		c.lastClient = c.lastClient.Next()
+	}
 	host := c.Network.Host(c.lastClient)
 	c.t.Cleanup(host.Kill)
 	return host

@@ -21,8 +21,10 @@ type Machines string
 
 const hashBytes = 4
 
-// MachineHash stands for an address, and is never 0.
-func MachineHash(host string) uint32 { return max(1, crc32.ChecksumIEEE([]byte(host))) }
+// MachineHash stands for a machine by its address and one of its clients, since machines behind a NAT share the address. It is never 0.
+func MachineHash(host string, client uint64) uint32 {
+	return max(1, crc32.ChecksumIEEE(binary.BigEndian.AppendUint64([]byte(host), client)))
+}
 
 // Add takes results of [MachineHash].
 func (m *Machines) Add(hashes ...uint32) {
@@ -46,7 +48,7 @@ func (m Machines) overlaps(other Machines) bool {
 
 // A RollCall is what the kernel says of the machines whose clients have been served here, while no request comes.
 type RollCall struct {
-	// Silent is how many have stopped answering together, and Missed are those. There are none if any other may still answer, or if they have only one client.
+	// Silent is how many have stopped answering together, and Missed are those, once for each silent client. There are none if any other may still answer, or if they have only one client.
 	Silent int
 	Missed Machines
 	// Answered says that one which had stopped has just been heard again.

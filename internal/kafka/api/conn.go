@@ -10,7 +10,6 @@ import (
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"driftlog/internal/auth"
-	"driftlog/internal/cluster/fitness"
 	"driftlog/internal/kafka/compat"
 	"driftlog/internal/kafka/steer"
 	"driftlog/internal/kafka/transport"
@@ -46,8 +45,8 @@ type conn struct {
 	visit    atomic.Int32
 	visitor  atomic.Uint64
 	servedAt atomic.Int64
-	// machine is its [fitness.MachineHash].
-	machine uint32
+	// machine is its [fitness.MachineHash], also from then on.
+	machine atomic.Uint32
 
 	groupState
 	transactionState
@@ -56,7 +55,6 @@ type conn struct {
 
 func (s *Server) open(accepted *transport.Conn) transport.Protocol {
 	c := &conn{Conn: accepted, id: rand.Uint64(), server: s, accepted: s.now()}
-	c.machine = fitness.MachineHash(accepted.Host())
 	c.transactingSince = accepted.NotBefore()
 	c.client = s.clients.Open(c, accepted.NotBefore(), c.accepted)
 	c.route, c.pause = s.steering.Open(c.client), s.drain.Open(c.client)

@@ -87,16 +87,13 @@ func (r *rollCall) look(served bool, now instant) (found fitness.RollCall) {
 		found.Answered = found.Answered || was && !w.unanswered()
 	}
 	if !found.Answered {
-		for host := range r.silentMachines() {
-			found.Silent++
-			found.Missed.Add(fitness.MachineHash(host))
-		}
+		found.Silent, found.Missed = r.silentMachines()
 	}
 	return found
 }
 
-// silentMachines are those of [fitness.RollCall.Missed].
-func (r *rollCall) silentMachines() map[string]bool {
+// silentMachines are [fitness.RollCall.Silent] and Missed.
+func (r *rollCall) silentMachines() (silent int, missed fitness.Machines) {
 	owing, quiet := map[string]bool{}, transport.Endless
 	for _, w := range r.witnesses {
 		owing[w.line.Host()], quiet = owing[w.line.Host()] || w.unanswered(), min(quiet, w.Quiet)
@@ -104,17 +101,18 @@ func (r *rollCall) silentMachines() map[string]bool {
 	machines, clients := map[string]bool{}, map[uint64]bool{}
 	for _, w := range r.witnesses {
 		if !owing[w.line.Host()] {
-			return nil
+			return 0, ""
 		}
 		// One that already owed an answer when another connection was last heard has a fault of its own.
 		if w.unanswered() && w.Quiet <= quiet+together && w.waited <= quiet+w.RoundTrip+timing.Tick && quiet >= answerTime {
 			machines[w.line.Host()], clients[w.client] = true, true
+			missed.Add(fitness.MachineHash(w.line.Host(), w.client))
 		}
 	}
 	if len(clients) < 2 {
-		return nil
+		return 0, ""
 	}
-	return machines
+	return len(machines), missed
 }
 
 // choose prefers those that were served last. No machine or client can crowd the others out by its many connections.

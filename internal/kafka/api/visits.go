@@ -109,14 +109,15 @@ func (c *call) noteMember() {
 func (c *call) noteServed() {
 	v := c.conn.server.config.Visits
 	raise(&v.stirred)
-	if place := &v.heard[c.conn.machine%toldMachines]; place.Load() == 0 {
-		place.Store(c.conn.machine)
-	}
 	if c.conn.servedAt.Store(int64(c.Arrived())); c.conn.visit.Load() == notServed && c.conn.visit.CompareAndSwap(notServed, visiting) {
 		v.visitors.Add(1)
 		key := c.request().Client().Key
 		v.known[key%rememberedClients].Store(key)
 		c.conn.visitor.Store(key)
+		c.conn.machine.Store(fitness.MachineHash(c.conn.Host(), key))
+	}
+	if machine := c.conn.machine.Load(); machine != 0 && v.heard[machine%toldMachines].Load() == 0 {
+		v.heard[machine%toldMachines].Store(machine)
 	}
 }
 

@@ -28,7 +28,7 @@ func TestOnlyAConnectionThatWasServedIsMissed(t *testing.T) {
 			ask[*kmsg.HeartbeatResponse](member, &kmsg.HeartbeatRequest{Group: ledger})
 		}
 		var heard fitness.Machines
-		heard.Add(fitness.MachineHash(s.visitors()[0].line.Host()))
+		heard.Add(fitness.MachineHash(s.visitors()[0].line.Host(), s.visitors()[0].client))
 		expect("heartbeats", fitness.Clients{Served: true, Heard: heard, Grouped: true, Connected: true})
 		ask[*kmsg.LeaveGroupResponse](first, &kmsg.LeaveGroupRequest{Group: ledger})
 		expect("a farewell", fitness.Clients{Reached: true, Quit: true, Connected: true})

@@ -109,7 +109,7 @@ func (c *Conn) deliver() {
 			c.deliverAfter(wait)
 			return
 		}
-		switch lost := c.host.net.isCut(c.host.IP, c.peer.host.IP); {
+		switch lost := c.isCut(); {
 		case lost && c.isResetting():
 			c.dropOutbox() // nobody is left to send it again
 		case lost:
@@ -235,6 +235,10 @@ func (c *Conn) SetKeepAliveConfig(config net.KeepAliveConfig) error {
 	return c.change(func() { c.idleTime = config.Idle })
 }
 
+func (c *Conn) isCut() bool {
+	return c.host.unplugged || c.peer.host.unplugged || c.host.net.isCut(c.host.IP, c.peer.host.IP)
+}
+
 func (c *Conn) hear() { c.heardAt, c.probed = time.Now(), false }
 
 // Contact implements transport.MemoryConn. Nothing else shows a keep-alive, so one that is due is sent only now.
@@ -242,7 +246,7 @@ func (c *Conn) Contact() (quiet time.Duration, owed bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.idleTime > 0 && time.Since(c.heardAt) >= c.idleTime && time.Until(c.probeAt) <= 0 && len(c.outbox) == 0 {
-		if c.probed, c.probeAt = true, time.Now().Add(c.idleTime); !c.host.net.isCut(c.host.IP, c.peer.host.IP) {
+		if c.probed, c.probeAt = true, time.Now().Add(c.idleTime); !c.isCut() {
 			c.hear()
 		}
 	}

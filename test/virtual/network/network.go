@@ -62,7 +62,7 @@ func (n *Network) isCut(a, b netip.Addr) bool {
 	return false
 }
 
-// A Host is one process, at an address that no other living one has.
+// A Host is one process, at an address that no other living one has, unless they stand for machines behind a NAT and only dial.
 type Host struct {
 	IP netip.Addr
 
@@ -71,6 +71,7 @@ type Host struct {
 	ports     uint16 // how many free ones it has taken
 	dead      bool
 	frozen    bool
+	unplugged bool
 	onThaw    []func()
 	rate      int // in bytes a second, or 0 for no limit
 	busyUntil time.Time
@@ -113,7 +114,7 @@ func (h *Host) connect(to netip.AddrPort) (*Conn, error) {
 	switch {
 	case h.dead:
 		return nil, net.ErrClosed
-	case h.frozen || h.net.isCut(h.IP, to.Addr()):
+	case h.frozen || h.unplugged || h.net.isCut(h.IP, to.Addr()):
 		return nil, nil
 	case l == nil:
 		return nil, syscall.ECONNREFUSED
@@ -194,4 +195,15 @@ func (h *Host) pass(bytes int, at time.Time) time.Time {
 	}
 	h.busyUntil = at.Add(max(0, h.busyUntil.Sub(at)) + time.Duration(bytes)*time.Second/time.Duration(h.rate))
 	return h.busyUntil
+}
+
+// Unplug loses all packets of the connections that the host dials, and of no other host's at its address.
+func (h *Host) Unplug() (heal func()) {
+	set := func(unplugged bool) {
+		h.net.mu.Lock()
+		defer h.net.mu.Unlock()
+		h.unplugged = unplugged
+	}
+	set(true)
+	return func() { set(false) }
 }
