@@ -288,3 +288,7 @@ T transactions, H a hang, S security, M memory, P a promise of time, and C a tes
 | [slow-or-full](slow-or-full.md) | A slow node keeps its work among full neighbours (open) |
 | [stale-documents](stale-documents.md) | Documents said what was no longer true |
 | [batch-of-a-larger-node](batch-of-a-larger-node.md) | A small node sought wrongly in a batch that a larger one had taken (narrowed) |
+| [sent-back-to-an-alias](sent-back-to-an-alias.md) | A reader was sent round and round to the node that refused it |
+| [retention-after-a-grace](retention-after-a-grace.md) | Retention missed its minute after a failure |
+| [librdkafka-backs-off](librdkafka-backs-off.md) | librdkafka does not dial a node that is well again (open) |
+| [dropped-in-a-short-cut](dropped-in-a-short-cut.md) | A short cut fails librdkafka's queries for watermarks (open) |
