@@ -62,11 +62,20 @@ type unknownOutcome struct{ error }
 func (u unknownOutcome) Unwrap() error { return u.error }
 
 func (f *accessFlags) applyToStore(ctx context.Context, req kmsg.Request) (kmsg.Response, error) {
-	catalog, err := f.bucket.openCatalog(ctx, useOf(req))
+	use := useOf(req)
+	catalog, err := f.bucket.openCatalog(ctx, use)
 	if err != nil {
 		return nil, err
 	}
-	return auth.Administer(ctx, catalog.Catalog, req), nil
+	if use == toBegin {
+		catalog.keepToNodesShare(ctx)
+	}
+	before := catalog.Snapshot()
+	resp := auth.Administer(ctx, catalog.Catalog, req)
+	if err := catalog.CheckpointIfShrunk(ctx, before); err != nil {
+		return nil, unknownOutcome{fmt.Errorf("the change is made, but a small node may not start until the catalog has a new checkpoint: %w", err)}
+	}
+	return resp, nil
 }
 
 // useOf lets only a request that adds a user or an ACL begin a cluster.

@@ -4,9 +4,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/spf13/pflag"
 
+	"driftlog/internal/admission"
 	"driftlog/internal/catalog"
 	"driftlog/internal/cluster/roster"
 	"driftlog/internal/format"
@@ -14,6 +16,7 @@ import (
 	"driftlog/internal/store"
 	"driftlog/internal/store/driver"
 	"driftlog/internal/store/race"
+	"driftlog/internal/timing"
 	"driftlog/internal/tools/cli"
 )
 
@@ -98,6 +101,16 @@ func (f *bucketFlags) openCatalog(ctx context.Context, use bucketUse) (heldCatal
 	noNodes := func() catalog.Layout { return catalog.Layout{} }
 	held := heldCatalog{catalog.New(client, noNodes, func() {}), client}
 	return held, keys.InError(held.readToEnd(ctx))
+}
+
+// keepToNodesShare refuses what the largest running node would. It sets no bound if it can learn of none, since this is the way in when nodes are down.
+func (h heldCatalog) keepToNodesShare(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, timing.Request)
+	defer cancel()
+	census, _ := roster.PreviewCensus(ctx, h.client, time.Now)
+	for _, heartbeat := range census {
+		h.MemoryBytes = max(h.MemoryBytes, int(admission.CatalogBeside(heartbeat.Statement.RoomBytes)))
+	}
 }
 
 // readToEnd asks the lanes too. Only they may know of a last slot that the store has lost together with its copy.

@@ -16,6 +16,8 @@ const (
 	producersCopies = 3
 	// maxPassBytes has a map of fifteen million keys.
 	maxPassBytes = 512 << 20
+	// Nodes state only the first of these shares, and others tell the second from it.
+	groupsPercent, catalogPercent = 8, 25
 )
 
 // Shares is how --memory is shared out.
@@ -51,8 +53,8 @@ func SharesOf(memoryBytes int64) Shares {
 	return Shares{
 		Heap: heap, Tail: heap * 42 / 100, InFlight: heap * 12 / 100,
 		Cold: heap * 15 / 100, Index: heap * 3 / 100, Forwarded: heap * 10 / 100,
-		Groups: heap * 8 / 100, Spills: heap * 3 / 100, Seeks: heap * 8 / 100, Connections: heap * 30 / 100,
-		Stacks: heap * 8 / 100, Routes: heap / 100, Catalog: heap * 25 / 100, Pass: min(heap*8/100, maxPassBytes),
+		Groups: heap * groupsPercent / 100, Spills: heap * 3 / 100, Seeks: heap * 8 / 100, Connections: heap * 30 / 100,
+		Stacks: heap * 8 / 100, Routes: heap / 100, Catalog: heap * catalogPercent / 100, Pass: min(heap*8/100, maxPassBytes),
 		Roots: heap * 4 / 100,
 	}
 }
@@ -61,6 +63,9 @@ func SharesOf(memoryBytes int64) Shares {
 func (m Shares) RoomFor(catalogBytes int) int64 {
 	return int64(float64(catalogBytes) / float64(m.Catalog) * float64(m.Groups))
 }
+
+// CatalogBeside is the catalog's share at a node that has so much room for groups.
+func CatalogBeside(groupsBytes int64) int64 { return groupsBytes * catalogPercent / groupsPercent }
 
 // tailWithin is what the tail may have while all other objects and the stacks take so much. Producer tables and
 // connections cannot be dropped, but the tail is mostly a cache, so it is what gives way.

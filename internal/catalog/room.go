@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"math/bits"
@@ -44,6 +45,14 @@ func (c *Catalog) holds(bytes int) error {
 func shrankMuch(before, after int) bool {
 	const smallBytes = 16 << 20 // within the share of any node
 	return before > smallBytes && bits.Len(uint(after)) < bits.Len(uint(before))
+}
+
+// CheckpointIfShrunk is for one that makes changes and does not [Catalog.KeepCheckpoints].
+func (c *Catalog) CheckpointIfShrunk(ctx context.Context, since *Snapshot) error {
+	if s := c.Snapshot(); s.WriteVersion() < format.OldestServed || !shrankMuch(since.Bytes(), s.Bytes()) {
+		return nil
+	}
+	return c.WriteCheckpoint(ctx)
 }
 
 // Bytes is about what the snapshot costs a node.

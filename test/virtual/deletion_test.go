@@ -5,6 +5,7 @@ package virtual_test
 import (
 	"net/netip"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -19,7 +20,7 @@ import (
 
 // The owner and some others lose the store and the rest, who take the lane and delete its events.
 func TestNodesThatAreCutOffServeNoEventThatTheRestHaveDeleted(t *testing.T) {
-	for name, cutOff := range map[string]int{"alone": 1, "a minority": 2, "a majority": 4} {
+	for name, cutOff := range map[string]int{"alone": 1, "a minority": 2, "a majority": 4, "alone after a slow store": 1} {
 		t.Run(name, func(t *testing.T) {
 			virtual.Run(t, func(t *testing.T, c *virtual.Cluster) {
 				nodes := c.Start(5, shapes["one-lane"])
@@ -27,13 +28,18 @@ func TestNodesThatAreCutOffServeNoEventThatTheRestHaveDeleted(t *testing.T) {
 				appendToEach(t, placingProducer(c), orders, 1, "card", []byte("paid"))
 				owner := slices.Index(nodes, c.Owner(orders, 0))
 				nodes[0], nodes[owner] = nodes[owner], nodes[0]
+				slowFor := time.Duration(0)
+				if strings.HasSuffix(name, "a slow store") { // which has made the owner patient
+					slowFor = 15 * time.Second
+					time.AfterFunc(5*time.Second+slowFor, c.Store.Fault(func(_ virtual.Request, fate *virtual.Fate) { fate.Latency += 2500 * time.Millisecond }))
+				}
 
 				var readers sync.WaitGroup
-				lastServed, end := make([]time.Time, cutOff), time.Now().Add(30*time.Second)
+				lastServed, end := make([]time.Time, cutOff), time.Now().Add(slowFor+30*time.Second)
 				for i, n := range nodes[:cutOff] {
 					readers.Go(func() { lastServed[i] = lastServedBefore(t, c, n, end) })
 				}
-				time.Sleep(5 * time.Second)
+				time.Sleep(slowFor + 5*time.Second)
 				isCutOff := func(ip netip.Addr) bool {
 					return slices.ContainsFunc(nodes[:cutOff], func(n *virtual.Node) bool { return n.Host.IP == ip })
 				}

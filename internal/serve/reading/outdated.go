@@ -24,7 +24,8 @@ func (rt *Router) limitAges(reads []lane.Read, now, wokeAt time.Time) {
 	if !wokeAt.IsZero() {
 		limit = max(now.Sub(wokeAt), time.Nanosecond)
 	}
-	if view := rt.View(); view.Fitness.Silent && !replica.HearsOfTakeovers(view) {
+	// Silent comes later the slower the store has been, and a successor need not wait as long. Refusing comes at a fixed time.
+	if view := rt.View(); (view.Fitness.Silent || view.Fitness.Refusing) && !replica.HearsOfTakeovers(view) {
 		limit = min(limit, replica.DeletionAge)
 	}
 	for i := range reads {
