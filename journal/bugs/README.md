@@ -183,6 +183,7 @@ T transactions, H a hang, S security, M memory, P a promise of time, and C a tes
 | [close-skips](close-skips.md) | librdkafka's close() commits past unread events of a transactional topic |
 | [kafka-go-reads-aborted](kafka-go-reads-aborted.md) | kafka-go read aborted events under ReadCommitted |
 | [commit-at-a-deleted-marker](commit-at-a-deleted-marker.md) | A commit at a deleted marker was out of range (open) |
+| [acls-past-the-share](acls-past-the-share.md) | A command with `--store` ignored the catalog's share |
 | [equal-nodes-shut-out](equal-nodes-shut-out.md) | Equal nodes admitted more groups than they could hold, and then all stopped |
 | [prepare-after-commit](prepare-after-commit.md) | An answered commit was described as PrepareCommit |
 | [commits-that-clients-give-up](commits-that-clients-give-up.md) | Commits that clients give up, at a frozen or a dead node (open) |

@@ -47,3 +47,13 @@ With the store paused, its first fetch was held for 2 s, and was then refused. W
 **The fix.** Such an echo counts for nothing, and no echo counts for `MaxAge`. The test is `TestAnEchoStandsInForTheStoreOnlyIfItsOwnerIsSureOfItsLaneAndTheReadHasNoMaxAge`.
 
 **The cost.** A member that wakes on a slow store waits for the store's answer before it serves, as its owner does.
+
+## An owner that is cut off after a slow store
+
+**How it showed.** An independent check of the promises slowed the store for 12 s, and then cut an owner from its peers and the store. That owner served events for 9 s after its successor had deleted them. Without the slowness it did for 2.4 s at most.
+
+**The cause.** The bound of 3 s began only once the node judged the store silent. That takes four of its last measured round trips, and a node that is cut off measures no new one.
+
+**The fix.** The bound also begins when the node starts to refuse appends, which is after 3 s of silence on any store. The test is the last case of `TestNodesThatAreCutOffServeNoEventThatTheRestHaveDeleted`.
+
+**The cost.** If a slow store leaves a node unanswered for 3 s, and that node is alone or misses a peer, its reads wait for the store.
