@@ -10,6 +10,7 @@ import (
 	"driftlog/internal/coordinator/deputy"
 	"driftlog/internal/coordinator/shard"
 	"driftlog/internal/log/part"
+	"driftlog/internal/pause"
 )
 
 // A Request is one of this package's request types.
@@ -95,6 +96,10 @@ type EndRequest struct {
 	HidesLosses bool
 	// Spare is a producer id that nobody has, if NeedsSpare.
 	Spare int64
+
+	// permit is checked again once it has calledRoll, since the node may have paused meanwhile.
+	permit     *pause.Permit
+	calledRoll bool
 }
 
 // NeedsSpare reports whether the producer id may be out of epochs.
@@ -113,6 +118,15 @@ func (r EndRequest) apply(m *machine, ticket shard.Ticket, on part.Connection) e
 		return err
 	case m.overworked(t):
 		return kerr.CoordinatorLoadInProgress
+	case r.Commit && !r.calledRoll && t.open():
+		r.calledRoll = true
+		t.afterRollCall(ticket, func() error {
+			if r.permit.Check() != nil {
+				return kerr.NotCoordinator
+			}
+			return r.apply(m, ticket, on)
+		})
+		return nil
 	case r.OwnEpoch && r.Commit && t.doomed:
 		return kerr.TransactionAbortable
 	case r.OwnEpoch:

@@ -35,7 +35,9 @@ func (o *Owner) Hear(m part.Message) {
 		}
 		o.sayConfirmed(m.Answer(part.Closed, term))
 	case part.Check:
-		if named {
+		if named && m.Nonce != 0 {
+			o.say(m.Answer(part.Open, term))
+		} else if named {
 			o.sayConfirmed(m.Answer(part.Open, term))
 		} else {
 			o.sayConfirmed(m.Answer(part.Closed, term))
