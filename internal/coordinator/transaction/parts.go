@@ -58,7 +58,7 @@ func (m *machine) hear(message part.Message) {
 		t.forget(e)
 	case kind == part.Open && message.Nonce != 0:
 		t.notePresent(e, message)
-	case kind == part.Open && e.outcome == undecided && e.checked:
+	case kind == part.Open && e.outcome == undecided && e.checked && !t.callsRoll():
 		t.fence()
 		t.save()
 	}

@@ -1,6 +1,8 @@
 package transaction
 
 import (
+	"slices"
+
 	"driftlog/internal/coordinator/shard"
 	"driftlog/internal/log/part"
 )
@@ -24,11 +26,19 @@ func (t *id) afterRollCall(ticket shard.Ticket, request func() error) {
 	t.waiters = append(t.waiters, w)
 	t.sweep(w)
 	t.wakeAt(w.sweepAt)
+	t.settle()
+}
+
+// callsRoll says that a commit has come, so a part that has been without an owner is not timed out for that.
+func (t *id) callsRoll() bool {
+	return slices.ContainsFunc(t.waiters, func(w *waiter) bool { return w.call != nil })
 }
 
 func (t *id) callRoll(call *rollCall) {
 	for _, e := range t.sortedParts() {
-		if e.outcome == undecided && !call.present[e.name] {
+		if t.machine.gone(e.name.Place) {
+			call.present[e.name] = true
+		} else if e.outcome == undecided && !call.present[e.name] {
 			t.machine.config.Send(part.Message{Kind: part.Check, Producer: t.producer(e.epoch), Part: e.name, Nonce: call.nonce})
 		}
 	}

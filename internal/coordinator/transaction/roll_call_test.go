@@ -2,6 +2,7 @@ package transaction
 
 import (
 	"testing"
+	"time"
 
 	"github.com/twmb/franz-go/pkg/kerr"
 
@@ -44,4 +45,29 @@ func TestACommitThatWaitsForItsPartsEndsNoLaterTransaction(t *testing.T) {
 	asked.Part = b
 	r.Hear(home, asked.Answer(part.Open, 1))
 	wantEqual(r, r.state(), "Ongoing")
+}
+
+func TestACommitWaitsForNoOwnerOfADeletedTopic(t *testing.T) {
+	r := newRig(t)
+	p := r.start()
+	r.enlist(p, a)
+	ended := r.Coordinator.End(EndRequest{ID: ledger, From: p, Commit: true, OwnEpoch: true})
+	r.deleted = a.Partition.Topic
+	r.pass(3 * part.Retry)
+	answer(r, ended)
+}
+
+func TestACommitThatCameInTimeIsNotTimedOutWhileAPartHasNoOwner(t *testing.T) {
+	r := newRig(t)
+	p := r.start()
+	r.enlist(p, a)
+	r.pass(timeout - time.Second)
+	ended := r.Coordinator.End(EndRequest{ID: ledger, From: p, Commit: true, OwnEpoch: true})
+	called := r.wantSent(part.Check, a)[0]
+	r.pass(2 * time.Second)
+	r.sent = nil
+	r.say(part.Open, p, a) // for the timeout's Check
+	r.Hear(home, called.Answer(part.Open, 1))
+	r.finish(part.Commit, p, a)
+	answer(r, ended)
 }
