@@ -109,7 +109,7 @@ var transactionMutants = []mutant{
 	},
 	{
 		name: "transactions, rule 8: take EndTxn from an old connection", file: "coordinator/transaction/requests.go",
-		text: "case !r.SentOnce && !t.gate.Pass(on, m.config.Now()):",
+		text: "case !r.OwnEpoch && !r.SentOnce && !t.gate.Pass(on, m.config.Now()):",
 		with: "case false:",
 	},
 	{

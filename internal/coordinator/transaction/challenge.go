@@ -34,13 +34,17 @@ func (c *challenge) metBy(r AddRequest, on part.Connection) bool {
 	return c.connection == on.ID && c.place != nil && slices.Contains(r.Places, *c.place)
 }
 
-// meetChallengeByAbort is for librdkafka, which aborts in place of repeating an AddRequest.
-// The two cannot both be late ones unless the epoch has had an abort, which it has not if each of the producer's aborts ends one.
-func (t *id) meetChallengeByAbort(r EndRequest, on part.Connection) {
-	if on.ID == 0 || t.challenge.connection != on.ID || t.tainted && !r.LeavesEpoch {
-		return
-	}
-	if t.movedOn = true; t.challenge.place != nil && t.marked() {
-		t.addPlace(*t.challenge.place) // so that the next owner knows too
+// followsAdd reports whether an abort came straight behind an AddRequest, and so is not that of a transaction which has committed.
+// librdkafka aborts in place of repeating one. The two cannot both be late unless the epoch has had an abort,
+// which it has not if each of the producer's aborts ends one.
+func (r EndRequest) followsAdd(t *id, on part.Connection) bool {
+	return r.BehindAdd || on.ID != 0 && t.challenge.connection == on.ID && (!t.tainted || r.LeavesEpoch)
+}
+
+// moveOn records that a transaction has followed the last outcome. Its abort may come to the next owner.
+func (t *id) moveOn() {
+	if !t.movedOn && t.lastEpoch == t.current {
+		t.movedOn = true
+		t.save()
 	}
 }

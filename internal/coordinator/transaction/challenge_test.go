@@ -54,6 +54,44 @@ func TestAnAbortBehindAnAddThatWasPutOffSucceeds(t *testing.T) {
 	})
 }
 
+func TestAnEmptyTransactionAbortsAtAnyOwnerOnceAnAddHasBeenPutOffForItsMarkers(t *testing.T) {
+	withMoves(t, func(r *rig, step func()) {
+		p := r.start()
+		r.enlist(p, a)
+		r.end(p, commit)
+		r.chain.flush()
+		r.takeOver()
+		r.connect()
+		wantRefusal(r, r.add(p, a), kerr.ConcurrentTransactions)
+		step()
+		r.say(part.Closed, p, a)
+		answer(r, r.end(p, abort))
+	})
+}
+
+func TestAnAbortBehindAnAddSucceedsThoughEachRequestMeetsANewOwner(t *testing.T) {
+	withMoves(t, func(r *rig, step func()) {
+		p := r.challenged()
+		r.takeOver()
+		end := EndRequest{ID: ledger, From: p, LeavesEpoch: true, BehindAdd: true}
+		wantRefusal(r, r.For(&deputy.Origin{Connection: r.on}).End(end), deputy.ErrOldConnection)
+		step()
+		r.connect()
+		answer(r, r.end(p, abort))
+	})
+}
+
+func TestAnOutcomeForgetsThatItsProducerHadMovedOn(t *testing.T) {
+	withMoves(t, func(r *rig, step func()) {
+		p := r.committed()
+		answer(r, r.add(p, b))
+		step()
+		answer(r, r.end(p, commit))
+		step()
+		wantRefusal(r, r.end(p, abort), kerr.InvalidTxnState)
+	})
+}
+
 func TestAnAddThatIsSentOnceIsNotPutOff(t *testing.T) {
 	r := newRig(t)
 	p := r.challenged()

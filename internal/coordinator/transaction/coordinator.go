@@ -137,10 +137,6 @@ func ask[Answer any](c *Coordinator, id format.Shard, kind byte, request Request
 }
 
 func askHere[Answer any](c *Coordinator, id format.Shard, request Request) shard.Pending[Answer] {
-	if end, is := request.(EndRequest); is {
-		end.permit = c.origin.Permit
-		request = end
-	}
 	return shard.Ask[Answer](c.machines, id, func(m *machine, ticket shard.Ticket) error {
 		if c.origin.Permit.Check() != nil {
 			if add, is := request.(AddRequest); is {

@@ -106,6 +106,8 @@ type id struct {
 	addsUnknown bool
 	// doomed says that the transaction has lost a batch, and cannot commit.
 	doomed bool
+	// movedOn says that an AddRequest has come since the last outcome, even if it added nothing.
+	movedOn bool
 
 	parts map[part.Name]*enlistment
 	// added has the transaction's places. One that a waiter waits for becomes true once its record is committed.
@@ -119,9 +121,7 @@ type id struct {
 	// stored is the last epoch that is known to be committed.
 	stored Epoch
 	// nonce is in the sweeps that count.
-	nonce uint64
-	// movedOn says that an AddRequest has come since the last outcome, even if it added nothing.
-	movedOn   bool
+	nonce     uint64
 	challenge challenge
 	waiters   []*waiter
 	wake      time.Duration // nothing is due before this

@@ -32,7 +32,7 @@ func (r AddRequest) apply(m *machine, ticket shard.Ticket, on part.Connection) e
 		t.challenge.put(r, on)
 		return kerr.ConcurrentTransactions
 	}
-	switch t.movedOn = true; {
+	switch t.moveOn(); {
 	case !t.marked():
 		return kerr.ConcurrentTransactions
 	case m.overworked(t):
@@ -67,7 +67,7 @@ func (r AddRequest) overhear(m *machine, on part.Connection) {
 	switch t := m.ids[r.ID]; {
 	case t.admit(r.From) != nil:
 	case t.gate.Carries(on):
-		t.movedOn = true
+		t.moveOn()
 	case t.mayBeLate(on) && !t.gate.LeftBehind(on):
 		t.challenge.put(r, on)
 	}

@@ -13,7 +13,7 @@ import (
 // A key begins with its kind. The numbers are stored, and never change.
 //
 //	key             value, after recordVersion
-//	16 id           epochs, last outcome, serial, timeout, last use, whether it is tainted or doomed
+//	16 id           epochs, last outcome, serial, timeout, last use, whether it is tainted, is doomed or has moved on
 //	17 id, part     epoch, serial, term, when it was enlisted and how long it has run, its outcome if that is an abort
 //	17 id, place    the same, under a placeholder's name: the place has been added
 //	18 id, place    nothing: the place has been swept
@@ -34,7 +34,7 @@ const recordVersion = 1
 const dateBits, ranGrain = 43, 10 * time.Millisecond
 
 // These are bits above an id's last use, for the same reason. Earlier builds take that for a date to come, and clear them when they next save the id.
-const recordsAdds, isDoomed = 1 << 40, 1 << 41
+const recordsAdds, isDoomed, hasMovedOn = 1 << 40, 1 << 41, 1 << 42
 
 // placeholder names the record of an added place. Earlier builds take it for a part that never landed, and drop it with its transaction.
 func placeholder(p part.Place) part.Name { return part.Name{Place: p, First: 1<<62 - 1} }
@@ -103,6 +103,9 @@ func (t *id) save() {
 	if t.doomed {
 		use |= isDoomed
 	}
+	if t.movedOn {
+		use |= hasMovedOn
+	}
 	e.Uint(use)
 	e.Bool(t.tainted)
 	t.put(e.Buf)
@@ -118,7 +121,8 @@ func (t *id) load(d *format.Decoder) {
 	t.current, t.previous, t.lastEpoch = decodeEpoch(d), decodeEpoch(d), decodeEpoch(d)
 	t.last, t.serial = outcome(d.UintUpTo(uint64(fenced))), d.Uint62()
 	t.timeout, t.usedAt, t.tainted = time.Duration(d.Uint31())*time.Millisecond, d.Uint62(), d.Bool()
-	t.usedAt, t.addsUnknown, t.doomed = t.usedAt&^(recordsAdds|isDoomed), t.usedAt&recordsAdds == 0, t.usedAt&isDoomed != 0
+	t.addsUnknown, t.doomed, t.movedOn = t.usedAt&recordsAdds == 0, t.usedAt&isDoomed != 0, t.usedAt&hasMovedOn != 0
+	t.usedAt &^= recordsAdds | isDoomed | hasMovedOn
 }
 
 func (t *id) savePart(e *enlistment) { t.machine.state.Put(t.partKey(e.name), encodePart(e)) }

@@ -10,7 +10,6 @@ import (
 	"driftlog/internal/coordinator/deputy"
 	"driftlog/internal/coordinator/shard"
 	"driftlog/internal/log/part"
-	"driftlog/internal/pause"
 )
 
 // A Request is one of this package's request types.
@@ -92,13 +91,14 @@ type EndRequest struct {
 	SentOnce bool
 	// LeavesEpoch says that the producer asks for a new epoch after each abort.
 	LeavesEpoch bool
+	// BehindAdd says that an AddRequest of this epoch has come on the connection since its last EndRequest.
+	// It is only for the abort of a producer that LeavesEpoch, and sends all such requests on one connection at a time.
+	BehindAdd bool
 	// HidesLosses says that the producer commits though a batch has expired, and adds only topics that it has an event for.
 	HidesLosses bool
 	// Spare is a producer id that nobody has, if NeedsSpare.
 	Spare int64
 
-	// permit is checked again once it has calledRoll, since the node may have paused meanwhile.
-	permit     *pause.Permit
 	calledRoll bool
 }
 
@@ -113,22 +113,23 @@ func (r EndRequest) apply(m *machine, ticket shard.Ticket, on part.Connection) e
 	if t != nil && r.From != NoEpoch && r.From == t.previous && r.From == t.lastEpoch {
 		return r.repeat(t, ticket, wish)
 	}
-	switch err := t.admit(r.From); {
-	case err != nil:
+	if err := t.admit(r.From); err != nil {
 		return err
+	}
+	if !r.Commit && r.followsAdd(t, on) {
+		t.moveOn()
+	}
+	switch {
 	case m.overworked(t):
 		return kerr.CoordinatorLoadInProgress
-	case r.Commit && !r.calledRoll && t.open():
-		r.calledRoll = true
-		t.afterRollCall(ticket, func() error {
-			if r.permit.Check() != nil {
-				return kerr.NotCoordinator
-			}
-			return r.apply(m, ticket, on)
-		})
-		return nil
 	case r.OwnEpoch && r.Commit && t.doomed:
 		return kerr.TransactionAbortable
+	case !r.OwnEpoch && !r.SentOnce && !t.gate.Pass(on, m.config.Now()):
+		return deputy.ErrOldConnection
+	case r.Commit && !r.calledRoll && t.open():
+		r.calledRoll = true
+		t.afterRollCall(ticket, func() error { return r.apply(m, ticket, on) })
+		return nil
 	case r.OwnEpoch:
 		t.end(wish)
 		t.raiseEpoch()
@@ -139,11 +140,6 @@ func (r EndRequest) apply(m *machine, ticket shard.Ticket, on part.Connection) e
 			t.answerOnceMarked(ticket)
 		}
 		return nil
-	case !r.SentOnce && !t.gate.Pass(on, m.config.Now()):
-		if wish == aborted {
-			t.meetChallengeByAbort(r, on)
-		}
-		return deputy.ErrOldConnection
 	case t.reverses(wish):
 		return kerr.InvalidTxnState
 	case r.Commit && (t.doomed || r.HidesLosses && t.lacksTopic()): // this protocol has no code that makes every client abort

@@ -16,7 +16,8 @@ type rollCall struct {
 	present map[part.Name]bool
 }
 
-// afterRollCall carries a request out once every open part's owner has answered.
+// afterRollCall carries a request out once every open part's owner has answered. It is dismissed if its transaction ends first,
+// so it needs no permit however long it waits.
 func (t *id) afterRollCall(ticket shard.Ticket, request func() error) {
 	m, call := t.machine, &rollCall{t.machine.random.Uint64() | 1, map[part.Name]bool{}}
 	w := &waiter{ticket: ticket, call: call, until: m.now + maxWait, resume: request}

@@ -53,6 +53,7 @@ func (s *Server) addPartitionsToTxn(c *call, req *kmsg.AddPartitionsToTxnRequest
 	add.Places = slices.Compact(add.Places)
 	add.SentOnce = c.request().SentOnce()
 	c.showConnection()
+	c.conn.unended.Store(new(add.From))
 	attempt := func() shard.Pending[struct{}] {
 		return ifAllowedID(caller, auth.Write, add.ID, c.transactions().Add, add)
 	}
@@ -89,6 +90,7 @@ func (s *Server) addOffsetsToTxn(c *call, req *kmsg.AddOffsetsToTxnRequest) {
 	c.RaiseCharge(c.Charged() + footprintOf(req).bytes())
 	add.SentOnce = c.request().SentOnce()
 	c.showConnection()
+	c.conn.unended.Store(new(add.From))
 	attempt := func() shard.Pending[struct{}] { return ifAllowedID(caller, auth.Write, add.ID, ask, add) }
 	replyAfterRepeats(c, attempt, func(_ struct{}, err error) kmsg.Response {
 		if err == nil {

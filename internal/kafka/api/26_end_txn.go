@@ -22,6 +22,9 @@ func (s *Server) endTxn(c *call, req *kmsg.EndTxnRequest) {
 		Commit: req.Commit, OwnEpoch: req.Version >= ownEpochVersion,
 		SentOnce: c.request().SentOnce(), HidesLosses: c.conn.client.HidesLosses(), LeavesEpoch: c.conn.client.AbortedCode() != 0,
 	}
+	if added := c.conn.unended.Swap(nil); added != nil && *added == end.From {
+		end.BehindAdd = end.LeavesEpoch && !end.Commit // librdkafka has one connection to its coordinator
+	}
 	c.showConnection()
 	c.dateByAdd(req.ProducerID)
 	c.shardOrigin().Final = end.SentOnce
@@ -54,13 +57,16 @@ func (s *Server) endTxn(c *call, req *kmsg.EndTxnRequest) {
 			ErrorCode: c.conn.transactionCode(err, req.Version >= fencedVersion), ProducerID: next.ProducerID, ProducerEpoch: next.Number,
 		}
 	}
-	if end.SentOnce {
+	switch {
+	case end.SentOnce:
 		s.transactors.endings.Add(1)
 		replyAfterRepeats(c, attempt, func(next transaction.Epoch, err error) kmsg.Response {
 			s.transactors.endings.Add(-1)
 			return respond(next, err)
 		}, endPatience, kerr.NotCoordinator, kerr.CoordinatorLoadInProgress, kerr.ConcurrentTransactions)
-	} else {
+	case end.BehindAdd: // its client's repeat would come on another connection, which shows nothing
+		replyAfterRepeats(c, attempt, respond, addPatience, kerr.NotCoordinator)
+	default:
 		replyWhenStored(s, c, attempt(), respond)
 	}
 }
