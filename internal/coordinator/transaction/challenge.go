@@ -34,11 +34,17 @@ func (c *challenge) metBy(r AddRequest, on part.Connection) bool {
 	return c.connection == on.ID && c.place != nil && slices.Contains(r.Places, *c.place)
 }
 
-// followsAdd reports whether an abort came straight behind an AddRequest, and so is not that of a transaction which has committed.
+// overhear takes note of an abort that came straight behind an AddRequest, and so is not that of a transaction which has committed.
 // librdkafka aborts in place of repeating one. The two cannot both be late unless the epoch has had an abort,
 // which it has not if each of the producer's aborts ends one.
-func (r EndRequest) followsAdd(t *id, on part.Connection) bool {
-	return r.BehindAdd || on.ID != 0 && t.challenge.connection == on.ID && (!t.tainted || r.LeavesEpoch)
+func (r EndRequest) overhear(m *machine, on part.Connection) {
+	t := m.ids[r.ID]
+	if r.Commit || t.admit(r.From) != nil {
+		return
+	}
+	if r.BehindAdd || on.ID != 0 && t.challenge.connection == on.ID && (!t.tainted || r.LeavesEpoch) {
+		t.moveOn()
+	}
 }
 
 // moveOn records that a transaction has followed the last outcome. Its abort may come to the next owner.

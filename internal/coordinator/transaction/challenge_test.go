@@ -8,6 +8,7 @@ import (
 	"driftlog/internal/auth"
 	"driftlog/internal/coordinator/deputy"
 	"driftlog/internal/log/part"
+	"driftlog/internal/pause"
 )
 
 // challenged returns a producer whose commit was followed by a move, and then by an Add on its old connection.
@@ -79,6 +80,15 @@ func TestAnAbortBehindAnAddSucceedsThoughEachRequestMeetsANewOwner(t *testing.T)
 		r.connect()
 		answer(r, r.end(p, abort))
 	})
+}
+
+func TestAnAbortBehindAnAddCountsThoughItsClientHasLeftTheConnection(t *testing.T) {
+	r := newRig(t)
+	p := r.challenged()
+	gone := pause.NewWatch(r.config.Now).Permit(r.now).Until(func() bool { return true })
+	wantRefusal(r, r.For(&deputy.Origin{Permit: gone, Connection: r.on}).End(EndRequest{ID: ledger, From: p}), kerr.NotCoordinator)
+	r.connect()
+	answer(r, r.end(p, abort))
 }
 
 func TestAnOutcomeForgetsThatItsProducerHadMovedOn(t *testing.T) {

@@ -139,8 +139,8 @@ func ask[Answer any](c *Coordinator, id format.Shard, kind byte, request Request
 func askHere[Answer any](c *Coordinator, id format.Shard, request Request) shard.Pending[Answer] {
 	return shard.Ask[Answer](c.machines, id, func(m *machine, ticket shard.Ticket) error {
 		if c.origin.Permit.Check() != nil {
-			if add, is := request.(AddRequest); is {
-				add.overhear(m, c.origin.Connection)
+			if old, is := request.(overheard); is {
+				old.overhear(m, c.origin.Connection)
 			}
 			return kerr.NotCoordinator
 		}

@@ -18,6 +18,11 @@ type Request interface {
 	apply(m *machine, ticket shard.Ticket, on part.Connection) error
 }
 
+// An overheard Request shows that a transaction has begun, even if it is too old to be carried out.
+type overheard interface {
+	overhear(m *machine, on part.Connection)
+}
+
 // ValidID reports whether a transactional id can be stored.
 func ValidID(name string) bool { return name != "" && len(name) <= part.MaxIDBytes }
 
@@ -113,13 +118,10 @@ func (r EndRequest) apply(m *machine, ticket shard.Ticket, on part.Connection) e
 	if t != nil && r.From != NoEpoch && r.From == t.previous && r.From == t.lastEpoch {
 		return r.repeat(t, ticket, wish)
 	}
-	if err := t.admit(r.From); err != nil {
+	r.overhear(m, on)
+	switch err := t.admit(r.From); {
+	case err != nil:
 		return err
-	}
-	if !r.Commit && r.followsAdd(t, on) {
-		t.moveOn()
-	}
-	switch {
 	case m.overworked(t):
 		return kerr.CoordinatorLoadInProgress
 	case r.OwnEpoch && r.Commit && t.doomed:

@@ -13,7 +13,8 @@ import (
 const abortAfterALostAdd = "abort-after-a-lost-add"
 
 // lostItsAdd has that bug's symptom. librdkafka aborted the transaction that follows a commit, and a node answered INVALID_TXN_STATE.
-// It had sent only AddPartitionsToTxn, and each of those went unserved during a fault. That may be another node's, since any node passes requests on.
+// It had sent only AddPartitionsToTxn. Each of those came to nothing during a fault, which may be another node's since any node passes requests on,
+// and the client left its connection before an abort could be taken there.
 func (f *features) lostItsAdd(t *transaction) bool {
 	if !strings.Contains(t.Client, "-librdkafka-") || t.asked() || t.before == nil || t.before.Conn != t.Conn ||
 		t.before.end.Outcome != history.WasCommitted || !strings.Contains(t.end.Text, kerr.InvalidTxnState.Message) ||
@@ -33,11 +34,24 @@ func (f *features) lostItsAdd(t *transaction) bool {
 		}
 		lately := span{e.Asked - recovery, e.At}
 		isFelt := func(f *fault) bool { return f.effect != history.Down || f.outer.from >= lately.from || f.node == "" } // a node may stay dead
-		if lost = slices.Contains(unservedCodes, e.Code) && e.Asked <= t.answers[refusal].Asked && f.conditions.any(lately, isFelt); !lost {
+		if lost = f.cameToNothing(t, e, t.answers[refusal]) && f.conditions.any(lately, isFelt); !lost {
 			return false
 		}
 	}
 	return lost
+}
+
+// cameToNothing is false if a coordinator has had an abort behind the Add, on its connection, since that proves a new transaction.
+func (f *features) cameToNothing(t *transaction, add, refusal history.Entry) bool {
+	if add.Asked > refusal.Asked || add.Conn == refusal.Conn {
+		return false
+	}
+	if add.Code != kerr.ConcurrentTransactions.Code {
+		return slices.Contains(unservedCodes, add.Code)
+	}
+	return !slices.ContainsFunc(t.answers, func(e history.Entry) bool { // it was put off, to see whether it is late
+		return e.Text == "EndTxn" && e.Conn == add.Conn && f.conditions.running(e.Node, span{e.Asked, e.At})
+	})
 }
 
 var unservedCodes = []int16{history.NoAnswer, kerr.NotCoordinator.Code, kerr.CoordinatorNotAvailable.Code, kerr.CoordinatorLoadInProgress.Code}

@@ -18,8 +18,8 @@ func lostAddStory(client string) story {
 		"end before":   {Kind: history.Ended, At: s(142), ID: 7, Outcome: history.WasCommitted},
 		"begin hasty":  {Kind: history.Begun, At: s(143), ID: 8, Conn: 1, Client: client, Value: int64(s(60))},
 		"freeze owner": {Kind: history.Fault, Asked: s(143), At: s(143.1), ID: 99, Node: "n3", Effect: history.Frozen},
-		"add":          {Kind: history.Answered, Asked: s(143.2), At: s(144), Client: client, Text: "AddPartitionsToTxn", Code: history.NoAnswer},
-		"abort":        {Kind: history.Answered, Asked: s(144.5), At: s(145), Client: client, Text: "EndTxn", Code: kerr.InvalidTxnState.Code},
+		"add":          {Kind: history.Answered, Asked: s(143.2), At: s(144), Client: client, Node: "n2", Conn: 2, Text: "AddPartitionsToTxn", Code: history.NoAnswer},
+		"abort":        {Kind: history.Answered, Asked: s(144.5), At: s(145), Client: client, Node: "n2", Conn: 3, Text: "EndTxn", Code: kerr.InvalidTxnState.Code},
 		"end hasty":    {Kind: history.Ended, At: s(146), ID: 8, Outcome: history.WasRefused, Text: "INVALID_TXN_STATE"},
 		"thaw owner":   {Kind: history.Healed, Asked: s(147), At: s(147), ID: 99},
 	})
@@ -28,8 +28,12 @@ func lostAddStory(client string) story {
 
 func TestOnlyAnAbortAfterALostAddIsAnExpectedFailure(t *testing.T) {
 	const client = "payer-librdkafka-1"
-	if report := lostAddStory(client).judge(t); report.Err() != nil || !strings.Contains(text(report), "expected failure "+abortAfterALostAdd) {
-		t.Errorf("%v:\n%s", report.Err(), text(report))
+	for _, code := range []int16{history.NoAnswer, kerr.ConcurrentTransactions.Code} {
+		h := lostAddStory(client)
+		h["add"].Code = code
+		if report := h.judge(t); report.Err() != nil || !strings.Contains(text(report), "expected failure "+abortAfterALostAdd) {
+			t.Errorf("%v:\n%s", report.Err(), text(report))
+		}
 	}
 	for name, doctor := range map[string]func(story){
 		"another library":    func(h story) { maps.Copy(h, lostAddStory("payer-java-1")) },
@@ -37,6 +41,11 @@ func TestOnlyAnAbortAfterALostAddIsAnExpectedFailure(t *testing.T) {
 		"the add came later": func(h story) { h["add"].Asked, h["add"].At = s(145.2), s(145.5) },
 		"offsets were added": func(h story) {
 			h.add(history.Entry{Kind: history.Answered, Asked: s(143.05), At: s(143.08), Client: client, Text: "AddOffsetsToTxn"})
+		},
+		"the abort came on the add's connection": func(h story) { h["abort"].Conn = h["add"].Conn },
+		"a node closed that connection at an abort": func(h story) {
+			h["add"].Code = kerr.ConcurrentTransactions.Code
+			h.add(history.Entry{Kind: history.Answered, Asked: s(143.3), At: s(144.1), Client: client, Node: "n2", Conn: 2, Text: "EndTxn", Code: history.NoAnswer})
 		},
 		"no add was sent":          func(h story) { h.drop("add") },
 		"no fault":                 func(h story) { h.drop("freeze owner"); h.drop("thaw owner") },
