@@ -114,8 +114,8 @@ type id struct {
 	added map[part.Place]bool
 	swept map[part.Place]bool
 
-	// The rest is this owner's.
-	gate part.Gate
+	// The rest is this owner's. gate is for EndRequests, and initGate for InitRequests that name no epoch.
+	gate, initGate part.Gate
 	// inherited says that an earlier owner chose the producer id. If the bucket is a copy, its original may have given out any later epoch of that.
 	inherited bool
 	// stored is the last epoch that is known to be committed.

@@ -191,7 +191,7 @@ func (m *machine) loadRecord(rawKey string, rawValue []byte, gate part.Gate) err
 	case kind == idRecord:
 		t = m.add(name)
 		t.load(value)
-		t.gate, t.inherited, m.idBytes = gate, true, m.idBytes+recordBytes(rawKey, rawValue)
+		t.gate, t.initGate, t.inherited, m.idBytes = gate, gate, true, m.idBytes+recordBytes(rawKey, rawValue)
 	case t == nil:
 		key.Fail("no such id")
 	case kind == partRecord:

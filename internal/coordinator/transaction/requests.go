@@ -37,7 +37,7 @@ type InitRequest struct {
 	Spare int64
 }
 
-func (r InitRequest) apply(m *machine, ticket shard.Ticket, _ part.Connection) error {
+func (r InitRequest) apply(m *machine, ticket shard.Ticket, on part.Connection) error {
 	t := m.ids[r.ID]
 	switch {
 	case !ValidID(r.ID):
@@ -54,6 +54,8 @@ func (r InitRequest) apply(m *machine, ticket shard.Ticket, _ part.Connection) e
 		}
 		t = m.add(r.ID)
 		t.current, t.timeout = Epoch{r.Spare, 0}, r.Timeout
+	case r.From == NoEpoch && on.ID != 0 && !t.initGate.Admits(on): // it may be a late copy, which would fence its own producer
+		return deputy.ErrOldConnection
 	case r.From == NoEpoch, r.From == t.current:
 		t.fence()
 		t.previous, t.timeout = r.From, r.Timeout
@@ -63,6 +65,7 @@ func (r InitRequest) apply(m *machine, ticket shard.Ticket, _ part.Connection) e
 	case r.From != t.previous:
 		return kerr.ProducerFenced
 	}
+	t.initGate = part.Gate{Carrier: on.ID, At: m.config.Now()}
 	t.rollOver(r.Spare)
 	t.save()
 	t.answerOnceMarked(ticket)

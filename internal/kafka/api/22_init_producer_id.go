@@ -56,6 +56,9 @@ func (s *Server) initTransactions(ctx context.Context, req *kmsg.InitProducerIDR
 	if init.Spare, err = s.backend.ProducerIDs.NewProducerID(ctx); err != nil {
 		return epoch, kerr.CoordinatorLoadInProgress.Code
 	}
-	epoch, err = c.transactions().Init(init).Wait(ctx)
+	c.showConnection()
+	if epoch, err = c.transactions().Init(init).Wait(ctx); c.conn.renew(err) {
+		err = kerr.CoordinatorLoadInProgress // which every client repeats, unless it has given the request up
+	}
 	return epoch, c.conn.transactionCode(err, req.Version >= knowsFencedVersion)
 }

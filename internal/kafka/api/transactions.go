@@ -32,7 +32,7 @@ func (c *call) transactions() *transaction.Coordinator {
 	return c.conn.server.config.Transactions.For(c.shardOrigin())
 }
 
-// showConnection lets a shard judge the call by its connection. Only a handler that runs in order may call it.
+// showConnection lets a shard judge the call by its connection. Only a handler that runs in order, or as a barrier, may call it.
 func (c *call) showConnection() {
 	shown := part.Connection{ID: c.conn.id | 1, Since: c.conn.transactingSince}
 	if renewed := c.conn.renewed.Load(); renewed != nil {
