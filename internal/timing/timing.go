@@ -31,7 +31,7 @@ const (
 // What clients wait for.
 const (
 	// Request bounds a request's wait for the store, or for a node to start. With a late check of deadlines on top, a client
-	// hears within five seconds that the store cannot be reached.
+	// hears within five seconds that the store cannot be reached. An idempotent append whose owner fails meanwhile may wait as long again.
 	Request = 3500 * time.Millisecond
 	// Brief is the wait for one request to the store, by work that has another way on. It is half of the shortest timeout that clients use.
 	Brief = 500 * time.Millisecond

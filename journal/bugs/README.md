@@ -243,6 +243,9 @@ T transactions, H a hang, S security, M memory, P a promise of time, and C a tes
 | [ended-ca](ended-ca.md) | An open connection outlived its CA |
 | [names-not-text](names-not-text.md) | A name that was not UTF-8 crashed other clients' listings |
 | [marooned-coordinator](marooned-coordinator.md) | A node without the store and its peers kept Java's transactional producers |
+| [late-init](late-init.md) | A late InitProducerId fenced its own producer |
+| [kafka-python-commits-timed-out](kafka-python-commits-timed-out.md) | kafka-python reported the commit of a transaction that had timed out |
+| [kafka-python-keeps-offsets](kafka-python-keeps-offsets.md) | kafka-python committed the offsets of an aborted transaction (narrowed) |
 | [held-from-arrival](held-from-arrival.md) | An append that was already late was refused before the new owner came |
 | [simulated-backlogs](simulated-backlogs.md) | Two backlogs outlasted the simulator's bounds |
 | [needs-taken-for-waived](needs-taken-for-waived.md) | A crash looked like an operator's waiver |

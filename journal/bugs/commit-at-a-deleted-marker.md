@@ -34,10 +34,20 @@ Each partition's state takes 24 more bytes of memory. The fields are hints, whic
 ## What is left
 
 This is open, as `commit-at-a-deleted-marker`. The reader is told that it is out of range if the gap is not known: an earlier build made the trim, or wrote the checkpoint or the move since the partition's last marker; the deleted events could not be read in time; or the reader is over 32 chunks of aborted events back.
-A client that compares its commit with ListOffsets, and resets by itself, asks no node about the gap.
 
 The commonest case needs no read: a trim that ends just after the partition's last marker. The fold now gives such a trim a gap of one, whoever wrote it (`TestAReaderAtTheLastMarkerIsNotOutOfRangeThoughTheTrimCouldReadNothing`).
 `TestAReaderAtAnEarlierMarkerIsNotOutOfRangeThoughTheTrimCouldReadNothing` is expected to fail.
 
 We did not have a trim refused when its read fails. A trim is how an operator gets readers past a pack that is lost or not served, and retention would stop at such a pack.
 Nor would that help with an earlier build's trims, whose events are gone. While gets hang, DeleteRecords still waits up to 5 s, or half of its timeout, for that read. No promise bounds that time.
+
+## Sarama
+
+An independent test of applications found that a stock Sarama 1.62 group still skipped five events. It compares its commit with the earliest offset, and resets by itself, to the end.
+The project's driver hid that, since it starts from the oldest.
+
+A client that names itself Sarama is now told of the least offset that is in range. So its tools may show a start that is a few markers early.
+To move the commit up in OffsetFetch would have made a group's coordinator ask each partition, and given another offset than was committed.
+
+It asks with no isolation level, so the answer cannot reach back over an aborted event: a `read_uncommitted` fetch from there would be out of range. That is left as `sarama-resets-after-an-abort`, with the Sarama that does not name itself.
+Left to try: take Sarama's fetches within the wider gap at both levels. `TestSaramaKeepsACommitFromWhichItHasMissedNoEvent` shows both what is fixed and what is left.

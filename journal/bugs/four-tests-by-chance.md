@@ -19,6 +19,9 @@ Mostly it leaves the frozen node far sooner, or only when that wakes after 70 s.
 The test's limits are unchanged. The loop now has a transaction timeout of 60 s, and makes a new session after a timeout, as it did after a refused dial.
 The test fails if such a timeout names any node but the frozen one, or comes at another time.
 
+A review still judged it looser. So a timeout must now also come at least 20 s into the freeze, and any transaction that outlasts franz-go's own 40 s fails the test, unless it overlaps the long freeze or its instance's.
+What stays looser is the new session from 20 to 60 s into that freeze. That is `frozen-node-ends-transactions`, and to forbid it would fail one run in 40.
+
 ## `TestQuixStreamsCountsExactly`
 
 Quix asks once for its commits and its partitions' ends when it is given partitions, and ends if that fails.
@@ -29,7 +32,8 @@ Quix asks once for its commits and its partitions' ends when it is given partiti
 
 The work that was set aside excused such endings. We excuse none, and fail a node only once both instances have committed work in the group as it is. The other applications get their faults as before.
 A new test, `TestQuixStreamsOutlivesANodeThatDiesDuringAnAssignment`, aims a kill at that moment. It wants exact counts, and shows the ending as `quix-ends-in-a-rebalance`.
-An independent review had us add its twin for the short freeze, in which we do worse than Kafka. Keeping aliases in a consumer's Metadata might cure that, and was not tried. No test aims at an instance that is starting.
+An independent review had us add its twin for the short freeze, in which we do worse than Kafka. Keeping aliases in a consumer's Metadata might cure that, and was not tried.
+A third kills a node as an instance is launched, which the main test used to do by chance. None strikes between the instance's first request and its assignment.
 
 ## `TestKcatProducesAndResumesAcrossANodesDeath`
 

@@ -12,3 +12,6 @@ Either alone would help no client. A hold begins again only once, so a partition
 **The cost.** An append that was late is refused later, by as much, if no new owner comes. A node that has noticed that it has no store still refuses at once.
 
 **The tests** are `TestAnAppendThatWasAlreadyLateWaitsThreeSecondsForANewOwner`, and `TestAnAppendThatWasLateWhenItsOwnerDiedIsAcknowledgedByTheNext` for both deadlines. The simulator's excuse is gone.
+
+**How much later.** An independent test got REQUEST_TIMED_OUT after 5.7 s, with stalled puts and an owner that was killed 2.8 s in. That breaks no promise: the 5 s are for a node without the store.
+`TestAnAppendThatNoOwnerCanStoreIsRefusedInBoundedTimeThoughOneDies` took at most 4.5 s in an outage and 6.3 s with stalled puts, in 25 runs at each of four times. To cap it at 5 s would bring this bug back for appends that are 2 s late.

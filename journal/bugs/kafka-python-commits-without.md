@@ -28,3 +28,18 @@ A fatal code there would end it. But a producer that is starting sends the same 
 Nor need any node know that a dial has failed. So a node would have to end producers with which nothing is wrong.
 
 A lost batch of a topic that has another is not seen either: the requests are those of a transaction with one event fewer. With the default timeouts, such a transaction times out a minute before its batch does.
+
+## A rule by partitions, tried and dropped
+
+A review proposed to refuse a commit with an added but empty partition, if all of its events had keys. Only an event with no key is given to another partition.
+We tried the rule with 3.0.13 and keyed events, before building the way by which a coordinator would learn of keys. Between nodes an append has no flag to spare for that.
+
+| transaction | the rule by topics | the rule by partitions |
+|---|---|---|
+| One batch of two expires: `TestKafkaPythonCannotCommitATransactionOfWhichOneBatchOfTwoHasExpired`. | commits without it | refused |
+| One `send` of two raises, and the application goes on: `TestKafkaPythonCommitsAfterASendThatHasRaised`. | commits | **refused, and the producer ends** |
+
+`send` adds the partition before the event is encoded, and only then raises for a timestamp that is no integer. The application has been told, so its commit is sound. A node gets the same requests in both cases.
+Only the time before the commit differs, and a sound transaction may be long too. The rule would also help only where `delivery_timeout_ms` is below the transaction's timeout, and not in the case that was found.
+
+The rule by topics has that cost too, if the event that raised was its topic's only one.

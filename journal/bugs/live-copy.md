@@ -25,13 +25,27 @@ Each node lists once more at its start. When a cluster with transactions starts 
 **What an independent test of the fix found.** An operator who has only a short copy deletes `transactional/`. But owners put it back and kept their needs, so the lane was refused at the next cold start.
 An owner whose lane has needs and is not listed now drops them, by a record in its chain: `TestALaneDropsItsNeedsOnlyIfAnOperatorHasWaivedThem`.
 
+## A batch of which the coordinator had not heard
+
+Nothing waits for the frame that precedes an ack. If it was lost, or the coordinator changed, the commit's record lacked that batch until the part's owner said that its marker was committed.
+A copy with the coordinator's lane from that tenth of a second, and the partition's from just before the batch, passed.
+
+**The fix.** Before it records a commit, the coordinator *calls the roll*: it sends Check to each part's owner, which answers from memory. That answer's frame has its progress, and a new owner's begins at its open record.
+A node of 5b3c11be answers too, after a round trip to the store.
+
+The first form was set aside unsimulated, and had three faults.
+
+| fault | found by | mend |
+|---|---|---|
+| A commit waited for the owner of a deleted topic until its transaction timed out. | reading; the simulator failed 2 of 60 runs until this and the next were mended | Such a part counts as present. |
+| A commit that came in time was timed out as soon as its partition had an owner again. | reading | No part times out while a commit waits. |
+| It checked its permit again after the wait. A deputy's lasts about a second, so any takeover gave NOT_COORDINATOR. | reading | It needs none: a waiting commit is dismissed when its transaction ends. |
+
+**The tests** are those of roll_call_test.go. They replace an expected failure of the courier's, which lost a notice: that can still happen, and no longer matters.
+
+**The cost.** Each commit takes one more round trip between nodes. While one of its partitions has no owner it is not recorded, so readers of its other partitions wait too. Its producer waited before as well.
+
 ## What is left
 
-Nothing waits for the frame that precedes an ack. If it is lost, or the coordinator changes, the commit's record lacks that batch until the part's owner says that its marker is committed.
-A copy with the coordinator's lane from that tenth of a second, and the partition's from just before the batch, passes. `TestAShardHearsOfABatchThoughItsFirstNoticeIsLost` is expected to fail.
-
-**A fix is written, and [set aside](../set-aside/commit-hears-its-parts.patch) until the simulator has run it.** Before it records a commit, the coordinator sends Check to each part's owner, which answers from memory. That answer's frame has its progress.
-It passes the coordinator's unit tests, and an earlier form passed the transactions' tests in virtual time. It costs each commit a round trip between nodes.
-While one of its partitions has no owner a commit is not recorded, so its other partitions wait too, and it aborts if that outlasts its timeout.
-
-A node, unlike `verify`, also misses the needs of a lane whose `transactional/` object is not in the copy, or that the store will not serve. It warns of the second.
+Transactions that nodes of 5b3c11be handled record no needs. A node, unlike `verify`, also misses the needs of a lane whose `transactional/` object is not in the copy, or that the store will not serve. It warns of the second.
+So the documents still ask for a copy of a stopped cluster, and for `verify`.

@@ -15,3 +15,5 @@ The first idea was to give that code and reset the connection a moment later. fr
 **The cost.** None with the default retries. With `RequestRetries(0)` and without KIP-890, each transaction after an abort still fails, and now does so with no error.
 
 **The test** is `TestFranzGosLastTryToCommitOffsetsEndsInNoError`. The fault tests no longer excuse a reset.
+
+**What commits.** A review found that the test did not look. It now checks `End`'s verdict, the group's offset and the committed events. With no retries the refused transaction aborts whole, and with one it commits.

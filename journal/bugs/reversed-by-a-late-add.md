@@ -26,4 +26,19 @@ Three tests of other rules sent an Add on such a connection, and now connect ane
 
 In a fault run, a new owner put librdkafka's Add off, and the abort behind it then got INVALID_TXN_STATE. The history does not say why. One way is that a part had been refused in that epoch, as a woken zombie's is, since that counted as an earlier abort.
 From release 2, librdkafka takes a new epoch after each abort, so its abort now meets the challenge regardless: `TestAnAbortThatLeavesItsEpochMeetsAChallengeThoughAPartWasOnceRefused`.
-The other way is a second change of owner between the two requests. That is left, as a case of `abort-after-a-lost-add`.
+
+The other way is a second change of owner, since all that showed a new transaction was in memory. Two things mend that.
+
+- That a producer has moved on is now a bit of its id's record, beside the two that earlier builds take for a date. It is written before the Add or the abort is refused. It replaces the place that such an abort used to add, which needed every marker to be committed.
+- The node that has librdkafka's connection tells the owner that an abort came behind an Add, with no EndTxn between. That client has one connection to its coordinator at a time, so no commit can have come between on another. The node also repeats that abort through a move, for a second.
+
+| considered | why not |
+|---|---|
+| Answer any abort of a transaction that has stored nothing as done. | That is the reversal itself: the committed transaction has stored nothing since either. |
+| Trust an abort behind an Add from any client. | Java and franz-go keep several connections, and may come back to one after they have committed on another. |
+| Carry that abort out on its old connection. | Beside a node of 5b3c11be the client stays in its epoch, and a late abort would end its next transaction. |
+
+`TestLibrdkafkasAbortBehindAnAddOutlivesTwoMovesAndReversesNoCommit` has whole nodes. The cost is that a transaction's first Add also writes its id's record, in the same segment.
+
+What is left needs the client to lose or leave the Add's connection before an abort is taken there. The fault runs' excuse now asks for that: it no longer takes a refusal on the Add's own connection.
+It does take an Add that was put off, but only if no abort followed it there, or that node was down or frozen. It still takes a fault on any node: in one run librdkafka lost three Adds at nodes that were well, each within seconds of another's fault.

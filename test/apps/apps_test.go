@@ -56,24 +56,33 @@ func TestQuixStreamsCountsExactly(t *testing.T) {
 
 // It asks once for its commits and for each new partition's ends, and gives up if the node that was to answer fails.
 func TestQuixStreamsOutlivesANodeThatDiesDuringAnAssignment(t *testing.T) {
-	failDuringAnAssignment(t, node.Kill)
+	failAsAnInstanceJoins(t, true, node.Kill)
 }
 
 // On Apache Kafka it does: that takes longer to give up on a broker.
 func TestQuixStreamsOutlivesAShortFreezeDuringAnAssignment(t *testing.T) {
-	failDuringAnAssignment(t, node.freezeShortly)
+	failAsAnInstanceJoins(t, true, node.freezeShortly)
 }
 
-func failDuringAnAssignment(t *testing.T, fail func(node)) {
+func TestQuixStreamsOutlivesANodeThatDiesAsAnInstanceIsLaunched(t *testing.T) {
+	failAsAnInstanceJoins(t, false, node.Kill)
+}
+
+func failAsAnInstanceJoins(t *testing.T, onceAssigned bool, fail func(node)) {
 	r, dir := newRig(t, "quix")
 	r.start(1, python(dir), copiedOnce, totalled)
-	r.startInstances(1, python(dir)...)
-	r.waitForAStableGroup()
+	if r.startInstances(1, python(dir)...); onceAssigned {
+		r.waitForAStableGroup()
+	}
 	fail(r.nodes[0])
 	for _, i := range r.instances {
 		i.lapsed = time.Now()
 	}
 	r.catchUp("%s has failed", r.nodes[0].Name)
+	if !onceAssigned { // the first instance may have caught up alone
+		r.waitForAStableGroup()
+		r.catchUp("both instances have partitions")
+	}
 	r.audit()
 	for _, i := range r.instances {
 		said, err := os.ReadFile(i.LogPath)

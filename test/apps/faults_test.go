@@ -128,17 +128,33 @@ func (r *rig) freezeCoordinator() {
 // newSession is the log of the franz-go loop, with the time and the reason.
 var newSession = regexp.MustCompile(`(?m)^(.*) starting a new session: (.*)`)
 
+// longTransaction is its log of one that the client's own default would have timed out, with its end and its length.
+var longTransaction = regexp.MustCompile(`(?m)^(.*) outlasted the stock timeout: (.*)`)
+
+func (r *rig) loggedAt(stamp string) time.Time {
+	at, err := time.ParseInLocation("2006/01/02 15:04:05", stamp, time.Local)
+	r.must(err)
+	return at
+}
+
 func (r *rig) wantTimeoutsOnlyInTheLongFreeze() {
-	const retries = 30 * time.Second // so the freeze has room for two
+	const retries = 30 * time.Second      // so the freeze has room for two
+	const leastRetries = 20 * time.Second // two requests' timeouts, after which there is room for a third
 	for _, i := range r.instances {
 		said, err := os.ReadFile(i.LogPath)
 		r.must(err)
 		refused := func(found []string) bool { return strings.Contains(found[2], "connection refused") }
 		for n, found := range slices.DeleteFunc(newSession.FindAllStringSubmatch(string(said), -1), refused) {
-			at, err := time.ParseInLocation("2006/01/02 15:04:05", found[1], time.Local)
-			r.must(err)
-			if f := r.freeze; n >= 2 || at.Before(f.from) || at.After(f.to.Add(retries)) || !strings.Contains(found[2], f.address+": i/o timeout") {
+			if at, f := r.loggedAt(found[1]), r.freeze; n >= 2 || at.Before(f.from.Add(leastRetries)) || at.After(f.to.Add(retries)) || !strings.Contains(found[2], f.address+": i/o timeout") {
 				r.Errorf("the freeze of %s does not explain this line of %s: %s", f.address, i.Name, found[0])
+			}
+		}
+		for _, found := range longTransaction.FindAllStringSubmatch(string(said), -1) {
+			took, err := time.ParseDuration(found[2])
+			r.must(err)
+			ended := r.loggedAt(found[1])
+			if open := (span{ended.Add(-took), ended}); !open.overlaps(r.freeze.span) && !open.overlaps(i.slept) {
+				r.Errorf("no freeze explains this line of %s: %s", i.Name, found[0])
 			}
 		}
 	}
@@ -194,9 +210,10 @@ func (r *rig) freezeInstance() {
 	r.waitForAStableGroup()
 	r.catchUp("the group is stable")
 	sleeper := r.instances[0]
+	sleeper.slept.from = time.Now()
 	sleeper.Pause()
 	r.catchUp("%s is frozen", sleeper.Name)
-	sleeper.lapsed = time.Now()
+	sleeper.lapsed, sleeper.slept.to = time.Now(), time.Now()
 	sleeper.Resume()
 	r.catchUp("it has woken")
 }

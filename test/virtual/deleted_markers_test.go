@@ -64,6 +64,29 @@ func TestAReaderThatHasMissedNoEventIsNotOutOfRange(t *testing.T) {
 	}
 }
 
+// Sarama starts from its commit only if that is not before the earliest offset, which it asks for with no isolation level.
+func TestSaramaKeepsACommitFromWhichItHasMissedNoEvent(t *testing.T) {
+	virtual.Run(t, func(t *testing.T, c *virtual.Cluster) {
+		const commit = 5 // after the event at 4
+		r := startReader(t, c, 3, 11, kgo.SoftwareNameAndVersion("sarama", "v1.46.0"))
+		earliest := func(client virtual.Client) int64 {
+			starts, err := client.Admin().ListStartOffsets(t.Context(), "payments")
+			if err = errors.Join(err, starts.Error()); err != nil {
+				t.Fatal(err)
+			}
+			return starts["payments"][0].Offset
+		}
+		r.deleteBefore(6)
+		if told, others := earliest(r.Client), earliest(c.Client()); told != commit || others != 6 {
+			t.Errorf("once a marker is deleted, it is told that the partition starts at %d, and others at %d", told, others)
+		}
+		r.deleteBefore(8)
+		if told := earliest(r.Client); told > commit {
+			known.Shows(t, "sarama-resets-after-an-abort", "once an aborted event is deleted too, it is told of %d", told)
+		}
+	})
+}
+
 func TestAConsumerSkipsNothingOnceAllThatItHasReadHasExpired(t *testing.T) {
 	for _, software := range []string{"kgo", "librdkafka"} {
 		t.Run(software, func(t *testing.T) {

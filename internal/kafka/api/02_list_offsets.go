@@ -67,11 +67,12 @@ func (s *Server) listOffsets(ctx context.Context, req *kmsg.ListOffsetsRequest) 
 	callOf(ctx).conn.client.NoteListOffsets(req.Version)
 	resp := &kmsg.ListOffsetsResponse{Topics: make([]kmsg.ListOffsetsResponseTopic, len(req.Topics))}
 	questions := lookups{finder: s.newTopicFinder(ctx, auth.Describe)}
+	resets := connOf(ctx).client.ResetsByItself()
 	for i, topic := range req.Topics {
 		partitions := make([]kmsg.ListOffsetsResponseTopicPartition, len(topic.Partitions))
 		resp.Topics[i] = kmsg.ListOffsetsResponseTopic{Topic: topic.Topic, Partitions: partitions}
 		for j, asked := range topic.Partitions {
-			questions.askOffset(topic.Topic, asked, req.IsolationLevel == wire.ReadCommitted, func(answer lane.Lookup, code int16) {
+			questions.askOffset(topic.Topic, asked, req.IsolationLevel == wire.ReadCommitted, resets, func(answer lane.Lookup, code int16) {
 				partitions[j] = kmsg.ListOffsetsResponseTopicPartition{
 					Partition: asked.Partition, ErrorCode: code,
 					Offset: answer.Offset, Timestamp: answer.Timestamp, LeaderEpoch: connOf(ctx).client.PositionEpoch(answer.Epoch),
@@ -87,10 +88,13 @@ func (s *Server) listOffsets(ctx context.Context, req *kmsg.ListOffsetsRequest) 
 	return resp
 }
 
-func (l *lookups) askOffset(topic string, asked kmsg.ListOffsetsRequestTopicPartition, committed bool, answer func(lane.Lookup, int16)) {
+func (l *lookups) askOffset(topic string, asked kmsg.ListOffsetsRequestTopicPartition, committed, resets bool, answer func(lane.Lookup, int16)) {
 	lookup := lane.Lookup{LeaderEpoch: asked.CurrentLeaderEpoch, Committed: committed}
 	switch question, special := specialQuestions[asked.Timestamp]; {
 	case special:
+		if question == lane.Earliest && resets {
+			question = lane.Readable
+		}
 		lookup.Question = question
 		l.ask(topic, asked.Partition, lookup, answer)
 	case asked.Timestamp >= 0:

@@ -68,8 +68,31 @@ func (s *Server) txnOffsetCommit(c *call, req *kmsg.TxnOffsetCommitRequest) {
 				*code = compat.GroupCode(errs[i])
 			}
 		}
+		putRefusalLast(resp, c.conn.client.KeepsRefusedOffsets)
 		return resp
 	})
+}
+
+// putRefusalLast moves such a refusal from the partitions to one more entry, which names none.
+func putRefusalLast(resp *kmsg.TxnOffsetCommitResponse, such func(code int16) bool) {
+	var refusal int16
+	for _, topic := range resp.Topics {
+		for _, p := range topic.Partitions {
+			if such(p.ErrorCode) {
+				refusal = p.ErrorCode
+			}
+		}
+	}
+	if refusal == 0 {
+		return
+	}
+	for _, topic := range resp.Topics {
+		for i := range topic.Partitions {
+			topic.Partitions[i].ErrorCode = 0
+		}
+	}
+	last := &resp.Topics[len(resp.Topics)-1]
+	last.Partitions = append(last.Partitions, kmsg.TxnOffsetCommitResponseTopicPartition{Partition: -1, ErrorCode: refusal})
 }
 
 func (s *Server) pendRefusal(caller *auth.Session, pend group.PendRequest) int16 {

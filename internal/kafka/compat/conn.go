@@ -109,7 +109,7 @@ func (c *Conn) Gets(w Set) bool { return Set(c.workarounds.Load()).Has(w) }
 
 // InNoRow is true of a client that is not known, or only for how its batches are kept in order or refused, and how it finds new nodes.
 func (c *Conn) InNoRow() bool {
-	return !c.Gets(^(ForOrder | ListBootstrap | AbortsByItself | WholeTopics | TextInCommits))
+	return !c.Gets(^(ForOrder | ListBootstrap | AbortsByItself | WholeTopics | NoBumps | RefusalLast | StartBeforeMarkers | TextInCommits))
 }
 
 // greetingVersion is that of its ApiVersions, or -1.

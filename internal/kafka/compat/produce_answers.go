@@ -95,6 +95,20 @@ func (p *Produce) code(try *Attempt, err error) int16 {
 	if code == CodeRetry && !try.doubted && (p.abortFreesSequences() || p.Gets(DoubtFirst) && p.mayLoseItsSequence(try)) {
 		return CodeInDoubt
 	}
+	if p.Transactional && p.Gets(NoBumps) {
+		return withoutBump(code)
+	}
+	return code
+}
+
+// withoutBump has a fatal code for each at which kafka-python would take a new epoch. It forgets its transaction then, and reports the commit as done.
+func withoutBump(code int16) int16 {
+	switch code {
+	case kerr.InvalidProducerEpoch.Code:
+		return kerr.ProducerFenced.Code
+	case kerr.UnknownProducerID.Code, kerr.OutOfOrderSequenceNumber.Code:
+		return kerr.InvalidTxnState.Code
+	}
 	return code
 }
 

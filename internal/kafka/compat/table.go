@@ -53,6 +53,9 @@ const (
 	NoNullNames
 	TextInCommits
 	WholeTopics
+	NoBumps
+	RefusalLast
+	StartBeforeMarkers
 	OffsetsInPlace
 
 	// unknownFranzGo has no row. It marks a franz-go that gives no version, for [Traits.ForOldFranzGo].
@@ -257,6 +260,24 @@ var table = []workaround{
 		problem: "A producer commits a transaction though one of its batches has expired undelivered.",
 		remedy:  "If the transaction has added a topic and stored nothing there, it is aborted, and the commit gets INVALID_TXN_STATE.",
 		code:    "coordinator/transaction/doom.go", journal: "bugs/kafka-python-commits-without.md",
+	},
+	{
+		name: "no-bumps", member: NoBumps, affects: []releases{kafkaPython.all()},
+		problem: "If a batch is refused for its epoch or its sequence, as after a timeout, a producer forgets its transaction and reports the commit as done.",
+		remedy:  "That batch gets PRODUCER_FENCED or INVALID_TXN_STATE, which fails the commit. Make a new producer.",
+		code:    "kafka/compat/produce_answers.go", journal: "bugs/kafka-python-commits-timed-out.md",
+	},
+	{
+		name: "refusal-last", member: RefusalLast, affects: []releases{kafkaPython.all()},
+		problem: "A producer keeps the offsets that a group has refused, and commits them with its next transaction.",
+		remedy:  "The refusal is given for one more partition, -1, and the others have no error. It then forgets them, and still has to abort.",
+		code:    "kafka/api/28_txn_offset_commit.go", journal: "bugs/kafka-python-keeps-offsets.md",
+	},
+	{
+		name: "start-before-markers", member: StartBeforeMarkers, affects: []releases{sarama.all()},
+		problem: "A group whose commit is at a transaction's marker that has been deleted goes to the end, and skips what has come since.",
+		remedy:  "The earliest offset that it is told of is before any such markers.",
+		code:    "kafka/api/02_list_offsets.go", journal: "bugs/commit-at-a-deleted-marker.md",
 	},
 	{
 		name: "offsets-in-place", member: OffsetsInPlace, affects: []releases{franzGo.all()},

@@ -58,6 +58,19 @@ func OffsetsCode(code int16, isKafkaJS bool) int16 {
 	return code
 }
 
+// KeepsRefusedOffsets reports whether a refusal of TxnOffsetCommit would make the client abort, and send those offsets again with its next transaction.
+// It forgets each that has no error, in the answer's order, and stops at the first that has one.
+func (c *Conn) KeepsRefusedOffsets(code int16) bool {
+	switch kerr.TypedErrorForCode(code) {
+	case kerr.IllegalGeneration, kerr.UnknownMemberID, kerr.FencedInstanceID, kerr.GroupAuthorizationFailed:
+		return c.Gets(RefusalLast)
+	}
+	return false
+}
+
+// ResetsByItself is true of a consumer that gives its commit up if that is before the earliest offset, though it has missed only markers.
+func (c *Conn) ResetsByItself() bool { return c.Gets(StartBeforeMarkers) }
+
 // NeedsWaking is true of librdkafka. After AddOffsetsToTxn it may wait for a group's coordinator that it has dropped, since that node had left Metadata.
 // It looks for another only when one of its connections opens or closes. So this node wakes it, by closing the one that the request came on.
 func (c *Conn) NeedsWaking() bool { return c.Gets(WakeOffsets) }

@@ -37,8 +37,8 @@ func TestClientsAreKnownByTheirNamesAndVersions(t *testing.T) {
 		{"kgo", "v1.21.7"}:                                  anyFranzGo | NeverSteer | UntoldEnds | DoubtFirst | DoubtInTransactions,
 		{"kgo", "v1.22.3"}:                                  anyFranzGo | NeverSteer | UntoldEnds | DoubtInTransactions,
 		{"kgo", "v1.100.0"}:                                 anyFranzGo | DoubtInTransactions,
-		{"kafka-python", "3.0.12"}:                          TextInCommits | WholeTopics | NoFence | NumberedByTime | Hush | StayPaused | ListBootstrap | AbortsByItself,
-		{"sarama", "v1.46.0"}:                               NoFence | NumberedByTime | AbortsByItself,
+		{"kafka-python", "3.0.12"}:                          TextInCommits | WholeTopics | NoBumps | RefusalLast | NoFence | NumberedByTime | Hush | StayPaused | ListBootstrap | AbortsByItself,
+		{"sarama", "v1.46.0"}:                               NoFence | NumberedByTime | AbortsByItself | StartBeforeMarkers,
 		{"", ""}:                                            0,
 	} {
 		if got := Match(client.software, client.version); got != want {

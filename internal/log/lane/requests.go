@@ -258,6 +258,7 @@ const (
 	NewestTime                 // the first event with the greatest timestamp
 	EndOfEpoch                 // where the leader epoch in Lookup.Argument ended
 	Size                       // how many bytes of batches are kept, in Lookup.Bytes
+	Readable                   // the least offset from which a fetch is in range, which may be before the first
 )
 
 // A Lookup is a Question and its answer, which is never older than the Lookup.

@@ -14,6 +14,9 @@ import (
 	"github.com/twmb/franz-go/pkg/kgo"
 )
 
+// stockTimeout is the client's own for a transaction.
+const stockTimeout = 40 * time.Second
+
 func main() {
 	for {
 		// A session fails if it happens to ask a dead node for its coordinator twice in a row, or has asked a frozen one for 30 s.
@@ -28,7 +31,7 @@ func main() {
 func runSession(ctx context.Context) error {
 	session, err := kgo.NewGroupTransactSession(
 		kgo.SeedBrokers(strings.Split(os.Args[1], ",")...), kgo.TransactionalID(os.Args[2]),
-		kgo.TransactionTimeout(time.Minute), // as in the other clients; its own default is 40 s
+		kgo.TransactionTimeout(time.Minute), // as in the other clients
 		kgo.ConsumerGroup("app"), kgo.ConsumeTopics("payments"), kgo.FetchIsolationLevel(kgo.ReadCommitted()),
 		kgo.WithLogger(kgo.BasicLogger(os.Stderr, kgo.LogLevelInfo, func() string { return time.Now().Format("15:04:05.000 ") })),
 	)
@@ -46,12 +49,16 @@ func runSession(ctx context.Context) error {
 		if err := session.Begin(); err != nil {
 			return err
 		}
+		began := time.Now()
 		err := session.ProduceSync(ctx, copies...).FirstErr()
 		if err != nil {
 			log.Print("must abort: ", err)
 		}
 		if _, err := session.End(ctx, err == nil && transaction%7 != 0); err != nil {
 			return err
+		}
+		if took := time.Since(began); took > stockTimeout {
+			log.Print("outlasted the stock timeout: ", took)
 		}
 	}
 }
