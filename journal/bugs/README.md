@@ -246,6 +246,8 @@ T transactions, H a hang, S security, M memory, P a promise of time, and C a tes
 | [late-init](late-init.md) | A late InitProducerId fenced its own producer |
 | [kafka-python-commits-timed-out](kafka-python-commits-timed-out.md) | kafka-python reported the commit of a transaction that had timed out |
 | [kafka-python-keeps-offsets](kafka-python-keeps-offsets.md) | kafka-python committed the offsets of an aborted transaction (narrowed) |
+| [aiokafka-abort-is-committed](aiokafka-abort-is-committed.md) | aiokafka committed an aborted transaction's events with its next one (narrowed) |
+| [kafkajs-key-zero](kafkajs-key-zero.md) | KafkaJS delivered aborted events, from one whose key was zero |
 | [held-from-arrival](held-from-arrival.md) | An append that was already late was refused before the new owner came |
 | [simulated-backlogs](simulated-backlogs.md) | Two backlogs outlasted the simulator's bounds |
 | [needs-taken-for-waived](needs-taken-for-waived.md) | A crash looked like an operator's waiver |

@@ -9,19 +9,21 @@ import (
 	"driftlog/internal/log/part"
 )
 
-// A DoomRequest says that one of a transaction's batches is refused for good, so that it can only abort.
+// A DoomRequest says that one of a transaction's batches, or its group, is refused for good, so that it can only abort.
 // Its answer is a struct{}, and comes once that is on record, or the transaction is known to be over.
 // If the batch may be a late one of an earlier transaction, it has to come again on a new connection.
 type DoomRequest struct {
 	ID   string
 	From Epoch
+	// IfBegun is for a producer that will send no abort. If it has added nothing, the next transaction has nothing to inherit.
+	IfBegun bool
 }
 
 func (r DoomRequest) apply(m *machine, ticket shard.Ticket, on part.Connection) error {
 	if m.overworked(nil) {
 		return kerr.CoordinatorLoadInProgress
 	}
-	if t := m.ids[r.ID]; t.admit(r.From) == nil && t.mayWrite() {
+	if t := m.ids[r.ID]; t.admit(r.From) == nil && t.mayWrite() && (!r.IfBegun || len(t.added) > 0 || t.open()) {
 		if t.lastEpoch == t.current && !t.gate.Admits(on) {
 			return deputy.ErrOldConnection
 		}

@@ -418,7 +418,7 @@ func (f *fetch) chargeForPieces(base, foundBytes int) bool {
 	if f.client.HidesLeaderEpochs() {
 		perBatch = 2
 	}
-	if f.client.HidesMarkers() {
+	if f.client.HidesMarkers() || f.client.MisreadsAborts() {
 		perBatch++
 	}
 	for i := range f.reads {

@@ -6,6 +6,7 @@ import (
 
 	"driftlog/internal/coordinator/group"
 	"driftlog/internal/format"
+	"driftlog/internal/kafka/compat"
 )
 
 // This file keeps markers from the clients that mishandle them: see compat/fetch_markers.go.
@@ -135,5 +136,10 @@ func (f *fetch) noteProgress(answer progressAnswer, now instant) {
 func (f *fetch) screen() {
 	for p := range f.screened {
 		f.client.Screen(p.read, p.skip)
+	}
+	if f.client.MisreadsAborts() {
+		for i := range f.reads {
+			compat.BlankAborts(&f.reads[i])
+		}
 	}
 }

@@ -5,6 +5,7 @@ package api
 
 import (
 	"cmp"
+	"errors"
 	"slices"
 	"time"
 
@@ -92,7 +93,11 @@ func (s *Server) addOffsetsToTxn(c *call, req *kmsg.AddOffsetsToTxnRequest) {
 	c.showConnection()
 	c.conn.unended.Store(new(add.From))
 	attempt := func() shard.Pending[struct{}] { return ifAllowedID(caller, auth.Write, add.ID, ask, add) }
+	maySkipAbort := c.request().MaySkipAbort()
 	replyAfterRepeats(c, attempt, func(_ struct{}, err error) kmsg.Response {
+		if maySkipAbort && errors.Is(err, kerr.GroupAuthorizationFailed) {
+			return &kmsg.AddOffsetsToTxnResponse{ErrorCode: c.groupDenial(add.ID, add.From)}
+		}
 		if err == nil {
 			c.conn.lastAdd.Store(&answeredAdd{req.ProducerID, time.Now()})
 			c.conn.awaitOffsets(add.ID)

@@ -29,7 +29,11 @@ func (s *Server) txnOffsetCommit(c *call, req *kmsg.TxnOffsetCommitRequest) {
 	if req.Version >= pendingMemberVersion {
 		pend.From = identity(req.MemberID, req.InstanceID, req.Generation)
 	}
+	c.showConnection()
 	refusal := s.pendRefusal(c.caller(), pend)
+	if refusal == codeGroupDenied && c.request().MaySkipAbort() {
+		refusal = c.groupDenial(req.TransactionalID, transaction.Epoch{ProducerID: req.ProducerID, Number: req.ProducerEpoch})
+	}
 
 	resp := kmsg.NewPtrTxnOffsetCommitResponse()
 	var codes []*int16 // of each of pend.Commits
@@ -54,7 +58,6 @@ func (s *Server) txnOffsetCommit(c *call, req *kmsg.TxnOffsetCommitRequest) {
 	c.RaiseCharge(c.Charged() + footprintOf(req).bytes() + len(pend.Commits)*(commitBytes+len(req.Group)))
 	pending := shard.Refused[[]error](kerr.OperationNotAttempted) // which no partition then shows
 	if len(pend.Commits) > 0 {
-		c.showConnection()
 		pending = c.groups().Pend(pend)
 	}
 	renewal, isKafkaJS := c.request().RenewalCode(), c.request().SentOnce()

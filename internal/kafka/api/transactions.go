@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math/rand/v2"
@@ -93,6 +94,15 @@ func (c *conn) transactionCode(err error, knowsFenced bool) int16 {
 		return kerr.InvalidProducerEpoch.Code
 	}
 	return compat.GroupCode(c.coordinatorError(err))
+}
+
+// groupDenial is the code for a producer that may not use a group, and [compat.Request.MaySkipAbort]. It waits until the transaction is doomed.
+// The call must have shown its connection.
+func (c *call) groupDenial(id string, from transaction.Epoch) int16 {
+	ctx, cancel := c.conn.storeContext()
+	defer cancel()
+	_, err := c.transactions().Doom(transaction.DoomRequest{ID: id, From: from, IfBegun: true}).Wait(ctx)
+	return cmp.Or(c.conn.transactionCode(err, false), codeGroupDenied)
 }
 
 // leastRepeats is enough for a lane that has been lost to close its shards. From then on the deputy holds a request for the next owner.

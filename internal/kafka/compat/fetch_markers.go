@@ -6,6 +6,7 @@ import (
 	"strings"
 	"time"
 
+	"driftlog/internal/batch"
 	"driftlog/internal/format"
 	"driftlog/internal/log/archive"
 	"driftlog/internal/log/lane"
@@ -221,4 +222,30 @@ func keepEvents(r *lane.Read) bool {
 	}
 	r.Aborts = nil // without their markers, they would take in their producers' later batches
 	return true
+}
+
+// MisreadsAborts is true of KafkaJS. It takes any event with the key 00 00 00 00 for an abort's marker, and delivers the rest of that transaction.
+func (f *Fetch) MisreadsAborts() bool { return f.mayBeKafkaJS() }
+
+// BlankAborts puts one marker in the place of each run of aborted batches and markers, so that a read needs no list of aborts.
+func BlankAborts(r *lane.Read) {
+	if r.Err != nil || len(r.Aborts) == 0 {
+		return
+	}
+	var pieces [][]byte
+	var inRun bool
+	for b, hidden := range archive.Hidden(r.Batches, r.Aborts) {
+		if hidden && inRun {
+			batch.Batch(pieces[len(pieces)-1]).Place(b.NextOffset()-1, lane.AnyLeaderEpoch)
+		} else if hidden {
+			pieces = append(pieces, lane.MarkerAt(b.NextOffset()-1))
+		} else {
+			pieces = append(pieces, b)
+		}
+		inRun = hidden
+	}
+	r.Batches, r.Bytes, r.Aborts = pieces, 0, nil
+	for _, piece := range pieces {
+		r.Bytes += len(piece)
+	}
 }

@@ -562,6 +562,18 @@ var table = []workaround{
 		code: "kafka/compat/fetch.go", journal: "bugs/l14-member-behind.md",
 	},
 	{
+		name: "blank-aborts", affects: []releases{kafkaJS.all()},
+		problem: "A consumer takes an event whose key is four zero bytes for the end of an aborted transaction, and delivers the rest of that.",
+		remedy:  "Under `read_committed` it gets a marker in place of each run of aborted batches.",
+		code:    "kafka/compat/fetch_markers.go", journal: "bugs/kafkajs-key-zero.md",
+	},
+	{
+		name: "doom-at-a-denial", affects: []releases{aiokafka.all()},
+		problem: "A producer that is denied a group aborts without telling any node, and its next commit takes the aborted events in.",
+		remedy:  "If it has added anything, that next commit gets INVALID_TXN_STATE. That is for a client that sends v0 and does not name its software.",
+		code:    "kafka/api/transactions.go", journal: "bugs/aiokafka-abort-is-committed.md",
+	},
+	{
 		name: "top-up", affects: []releases{kafkaJS.all()},
 		problem: "A consumer commits after each partition's part of a fetch, and waits, so a backlog that comes in scraps takes several times as long.",
 		remedy:  "For a client that is in no row of the first table, and is new or has been away, a fetch of many partitions waits up to 3 s for the rest of them.",

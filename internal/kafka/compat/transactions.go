@@ -68,6 +68,10 @@ func (c *Conn) KeepsRefusedOffsets(code int16) bool {
 	return false
 }
 
+// MaySkipAbort is for AddOffsetsToTxn and TxnOffsetCommit. aiokafka forgets what its transaction has added once it is denied a group,
+// and so aborts without an EndTxn. Its next commit would take those events in.
+func (r Request) MaySkipAbort() bool { return r.Version == 0 && r.unnamed.Load() }
+
 // ResetsByItself is true of a consumer that gives its commit up if that is before the earliest offset, though it has missed only markers.
 func (c *Conn) ResetsByItself() bool { return c.Gets(StartBeforeMarkers) }
 
