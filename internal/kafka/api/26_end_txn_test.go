@@ -203,9 +203,11 @@ func TestLibrdkafkaIsSentForANewEpochOnceItsAbortIsDone(t *testing.T) {
 
 func TestANewEpochAfterAnAbortFencesNoSuccessor(t *testing.T) {
 	inVirtualTime(t, Config{}, func(t *testing.T, s *testServer) {
-		c, other := s.dialAs("librdkafka", "2.0.2"), s.dial()
+		c := s.dialAs("librdkafka", "2.0.2")
 		p := c.addOffsets()
 		expectCode(t, "the abort", c.end(p, 1, false).ErrorCode, kerr.UnknownProducerID)
+		time.Sleep(time.Second)
+		other := s.dialAs("librdkafka", "2.0.2") // on an older connection, it would be put off once
 		successor := other.addOffsets()
 		expectCode(t, "the abort's retry", c.end(p, 1, false).ErrorCode, kerr.InvalidProducerEpoch)
 		expectCode(t, "the new epoch", c.resume(p).ErrorCode, kerr.ProducerFenced)

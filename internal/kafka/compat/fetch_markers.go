@@ -233,7 +233,7 @@ func BlankAborts(r *lane.Read) {
 		return
 	}
 	var pieces [][]byte
-	var inRun bool
+	var inRun, aborted bool
 	for b, hidden := range archive.Hidden(r.Batches, r.Aborts) {
 		if hidden && inRun {
 			batch.Batch(pieces[len(pieces)-1]).Place(b.NextOffset()-1, lane.AnyLeaderEpoch)
@@ -242,7 +242,10 @@ func BlankAborts(r *lane.Read) {
 		} else {
 			pieces = append(pieces, b)
 		}
-		inRun = hidden
+		inRun, aborted = hidden, aborted || hidden && !b.Control()
+	}
+	if !aborted {
+		return
 	}
 	r.Batches, r.Bytes, r.Aborts = pieces, 0, nil
 	for _, piece := range pieces {
