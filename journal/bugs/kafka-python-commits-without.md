@@ -43,3 +43,9 @@ We tried the rule with 3.0.13 and keyed events, before building the way by which
 Only the time before the commit differs, and a sound transaction may be long too. The rule would also help only where `delivery_timeout_ms` is below the transaction's timeout, and not in the case that was found.
 
 The rule by topics has that cost too, if the event that raised was its topic's only one.
+
+## Out of retries
+
+An independent test of applications lost a batch with `retries=3` and an outage of 12 s. The client treats the last retriable error as it does an expiry, so this takes no short `delivery_timeout_ms`.
+There a node had refused the batch. But that node had no store in which to record it, and the refusal is the same for a client that goes on to succeed at another node.
+To remember it until the batch is seen elsewhere would need every node to tell the coordinator, and was not built. Nor would it do: `TestKafkaPythonCannotCommitATransactionOfWhichOneBatchOfTwoHasRunOutOfRetries` shows the loss with tries that reach no node.

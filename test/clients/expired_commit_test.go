@@ -70,7 +70,8 @@ func TestKafkaPythonCommitsEventsThatHaveNoKeys(t *testing.T) {
 const commitOneEventOfTwo = `
 import os, sys, time
 from kafka import KafkaProducer, errors
-producer = KafkaProducer(bootstrap_servers=sys.argv[1], transactional_id=sys.argv[2], delivery_timeout_ms=5100, request_timeout_ms=5000)
+patience = {'retries': 3} if sys.argv[4:] == ['retries'] else {'delivery_timeout_ms': 5100, 'request_timeout_ms': 5000}
+producer = KafkaProducer(bootstrap_servers=sys.argv[1], transactional_id=sys.argv[2], **patience)
 producer.init_transactions()
 producer.begin_transaction()
 producer.send(sys.argv[2], b'debit', b'alice', partition=0).get()
@@ -100,12 +101,20 @@ func TestKafkaPythonCommitsAfterASendThatHasRaised(t *testing.T) {
 }
 
 func TestKafkaPythonCannotCommitATransactionOfWhichOneBatchOfTwoHasExpired(t *testing.T) {
+	loseOneBatchOfTwo(t, "time")
+}
+
+func TestKafkaPythonCannotCommitATransactionOfWhichOneBatchOfTwoHasRunOutOfRetries(t *testing.T) {
+	loseOneBatchOfTwo(t, "retries")
+}
+
+func loseOneBatchOfTwo(t *testing.T, outOf string) {
 	forEachClient(t, among("kafka-python"), func(t *testing.T, client Client) {
 		const always = 1 << 30
 		appends := dropper{key: kmsg.Produce}
 		r := newRig(t, 2, appends.beforeOneNode)
-		switch outcome := r.runPython(client, commitOneEventOfTwo, failOnceReady(r.ctx, t, func() { appends.left.Store(always) })); {
-		case outcome == "committed after KafkaTimeoutError":
+		switch outcome := r.runPython(client, commitOneEventOfTwo, failOnceReady(r.ctx, t, func() { appends.left.Store(always) }), outOf); {
+		case strings.HasPrefix(outcome, "committed") && strings.HasSuffix(outcome, "Error"):
 			known.Shows(t, "kafka-python-commits-without", "it has %s", outcome)
 		case !strings.HasPrefix(outcome, "refused"):
 			t.Errorf("its commit ends with: %s", outcome)
