@@ -32,4 +32,6 @@ A run of `make chaos-all-features` broke that promise again. A member died at 11
 At 127.92 s their coordinator got SIGTERM. It answered NOT_COORDINATOR at 128.03 s, a session and 70 ms after their first try, and both gave up.
 
 No fix was tried. A stopping node might pass such a request on, but it has only 2 s. The run now expects this case too, and `TestOnlyASyncThatHasOutlastedItsSessionBehindADeadMemberMayBeGivenUp` has its near misses.
-An independent reading found that too wide, so it now takes neither a killed node nor a single try. That the tries are all of one request is still inferred, and the member may take up to 8.5 s to come back.
+An independent reading found that too wide, so it now takes neither a killed node nor a single try.
+It also took tries of separate rounds for one old request. The history now has JoinGroups, and a member that has sent both requests within its session, less 0.75 s for a back-off, is not excused.
+The bug cannot give such a history, so that fails no run by chance. That the dead member was the leader is still inferred. The member may take up to 8.5 s to come back, since the next fault can delay it.

@@ -108,7 +108,7 @@ func (f *framer) feed(bytes []byte, whole func(frame []byte)) {
 var tappedKeys = []kmsg.Key{kmsg.Produce, kmsg.Fetch, kmsg.OffsetCommit, kmsg.OffsetFetch}
 
 var followedKeys = map[kmsg.Key]history.Kind{
-	kmsg.FindCoordinator: history.LookupSent, kmsg.SyncGroup: history.SyncSent, kmsg.OffsetFetch: history.CommitsAsked,
+	kmsg.FindCoordinator: history.LookupSent, kmsg.JoinGroup: history.JoinSent, kmsg.SyncGroup: history.SyncSent, kmsg.OffsetFetch: history.CommitsAsked,
 }
 
 func (t *tap) asked(frame []byte) {

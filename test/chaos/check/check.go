@@ -149,6 +149,8 @@ func (c *checker) takeNews(e history.Entry) {
 		c.lostLookups = append(c.lostLookups, e)
 	case history.DialFailed, history.LookupSent:
 		c.lookups.tries[e.Client] = append(c.lookups.tries[e.Client], e)
+	case history.JoinSent:
+		c.lookups.joins = append(c.lookups.joins, e)
 	case history.SyncSent, history.CommitsAsked, history.CommitsRefused:
 		c.lookups.followQuestion(e)
 	case history.Drained:

@@ -62,9 +62,9 @@ func TestOnlyAJoinThatHasOutlastedItsSessionBehindADeadMemberMayBeGivenUp(t *tes
 
 func TestOnlyASyncThatHasOutlastedItsSessionBehindADeadMemberMayBeGivenUp(t *testing.T) {
 	type run struct {
-		first, last, next, drop history.Entry
-		dead                    orphan
-		stop                    fault
+		join, first, last, next, drop history.Entry
+		dead                          orphan
+		stop                          fault
 	}
 	for name, doctor := range map[string]func(*run){
 		"":                                 func(*run) {},
@@ -74,11 +74,14 @@ func TestOnlyASyncThatHasOutlastedItsSessionBehindADeadMemberMayBeGivenUp(t *tes
 		"the dead member had gone":         func(r *run) { r.dead.readAt = s(127) },
 		"that node was killed":             func(r *run) { r.stop.killed = true },
 		"it was never retried":             func(r *run) { r.first.Node, r.last.Client = "n5", "other" },
+		"its tries were of two rounds":     func(r *run) { r.join.At = s(120) },
+		"it had gone on to a join":         func(r *run) { r.join.At = s(127.5) },
 		"another node was stopped":         func(r *run) { r.stop.node = "n1" },
 		"that node was stopped long ago":   func(r *run) { r.stop.outer.from = s(125) },
 		"the group did not settle in time": func(r *run) { r.next.At = s(137) },
 	} {
 		r := run{
+			join:  history.Entry{At: s(112.9)},
 			first: history.Entry{At: s(112.96), Node: "n1"}, last: history.Entry{At: s(127.04), Node: "n5"}, next: history.Entry{At: s(131)},
 			drop: history.Entry{At: s(128.03), Code: kerr.NotCoordinator.Code},
 			dead: orphan{history.Entry{At: s(112.92), Value: int64(15 * time.Second)}, s(132)},
@@ -87,6 +90,7 @@ func TestOnlyASyncThatHasOutlastedItsSessionBehindADeadMemberMayBeGivenUp(t *tes
 		doctor(&r)
 		c, m := &checker{}, &mortals{orphans: []*orphan{&r.dead}}
 		c.conditions.faults, c.lookups.syncs = []*fault{&r.stop}, []history.Entry{r.first, r.last, r.next}
+		c.lookups.joins = []history.Entry{r.join}
 		if bug := m.syncedTooLong(c, r.drop); (bug == longJoin) != (name == "") {
 			t.Errorf("%q, and the bug is %q", name, bug)
 		}

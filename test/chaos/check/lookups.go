@@ -22,8 +22,8 @@ type lookups struct {
 	asking map[string]history.Entry
 	// commitsRefused has the OffsetFetches that a refusal has ended. Node is the member's coordinator, and Asked when that first had the question.
 	commitsRefused []history.Entry
-	// syncs has every SyncGroup.
-	syncs []history.Entry
+	// joins has every JoinGroup, and syncs every SyncGroup.
+	joins, syncs []history.Entry
 }
 
 func (l *lookups) followQuestion(e history.Entry) {

@@ -107,6 +107,15 @@ func (m *mortals) joinedTooLong(c *checker, drop history.Entry) (bug string) {
 	return longJoin
 }
 
+// beganAnew reports whether the request that a member gave up is surely too young for that bug: it has sent both a JoinGroup and a SyncGroup
+// within its session. franz-go also gives up if its wait before the next try would pass the session.
+func (l *lookups) beganAnew(drop history.Entry, session time.Duration) bool {
+	recent := func(e history.Entry) bool {
+		return e.Client == drop.Client && e.At <= drop.At && drop.At-e.At < session-franzTimeout
+	}
+	return slices.ContainsFunc(l.joins, recent) && slices.ContainsFunc(l.syncs, recent)
+}
+
 // syncedTooLong is that bug for a SyncGroup. A member must have died just before that was first sent, over a session ago,
 // and may still be waited for. The node that had the last try must have just been told to stop, and the member must soon be back.
 func (m *mortals) syncedTooLong(c *checker, drop history.Entry) (bug string) {
@@ -125,7 +134,7 @@ func (m *mortals) syncedTooLong(c *checker, drop history.Entry) (bug string) {
 	stopping := slices.ContainsFunc(c.conditions.faults, func(f *fault) bool {
 		return f.effect == history.Down && !f.killed && f.node == tries[len(tries)-1].Node && f.outer.from <= drop.At && drop.At-f.outer.from < stopBound
 	})
-	if !stopping || len(syncsIn(span{drop.At, died + session + expelBound})) == 0 {
+	if !stopping || c.lookups.beganAnew(drop, session) || len(syncsIn(span{drop.At, died + session + expelBound})) == 0 {
 		return ""
 	}
 	return longJoin

@@ -95,7 +95,8 @@ const (
 	// These are recorded only of the run's own classic members. Value is the broker's id, and negative for a seed.
 	DialFailed Kind = "dial-failed" // Client got no working connection to Node; ID is set if it was refused
 	LookupSent Kind = "lookup-sent" // Client sent a FindCoordinator, on a connection to Node that it has had since Asked
-	// These two are as LookupSent, for a SyncGroup and an OffsetFetch.
+	// These three are as LookupSent, for a JoinGroup, a SyncGroup and an OffsetFetch.
+	JoinSent     Kind = "join-sent"
 	SyncSent     Kind = "sync-sent"
 	CommitsAsked Kind = "commits-asked"
 	// CommitsRefused says that Client's OffsetFetch has failed for good with the refusal that has this ID. It has no Value.
