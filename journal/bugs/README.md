@@ -280,7 +280,7 @@ T transactions, H a hang, S security, M memory, P a promise of time, and C a tes
 | [commits-not-text](commits-not-text.md) | A commit's metadata that was not UTF-8 failed Python clients |
 | [abandoned-heartbeat](abandoned-heartbeat.md) | An abandoned heartbeat fenced a live KIP-848 member |
 | [static-new-topic](static-new-topic.md) | A static member that restarted with one more topic never read it |
-| [taken-while-subscribing](taken-while-subscribing.md) | Two members hold a partition after one has changed its subscription (open) |
+| [taken-while-subscribing](taken-while-subscribing.md) | Two members hold a partition after one has changed its subscription (narrowed) |
 | [librdkafka-lost-sessions](librdkafka-lost-sessions.md) | librdkafka loses its session at a frozen coordinator (open) |
 | [rolling-restart-librdkafka](rolling-restart-librdkafka.md) | A slow hand-over ends a connection with requests in flight (open) |
 | [late-reads-on-idle-cores](late-reads-on-idle-cores.md) | An event was late when two owners froze in turn |
@@ -298,3 +298,5 @@ T transactions, H a hang, S security, M memory, P a promise of time, and C a tes
 | [retention-after-a-grace](retention-after-a-grace.md) | Retention missed its minute after a failure |
 | [librdkafka-backs-off](librdkafka-backs-off.md) | librdkafka does not dial a node that is well again (open) |
 | [dropped-in-a-short-cut](dropped-in-a-short-cut.md) | A short cut fails librdkafka's queries for watermarks (open) |
+| [java-poll-overtaken](java-poll-overtaken.md) | Java's poll throws and skips events as it hears of a new leader (open) |
+| [librdkafka-offsets-hang](librdkafka-offsets-hang.md) | librdkafka can hang in `send_offsets_to_transaction` (open) |

@@ -26,5 +26,9 @@ It costs no bytes. The real client was not tried with it.
 `TestLibrdkafkaIsMendedWhateverBecomesOfItsCoordinatorAndItsShare` shows both, and `TestADeadMembersPartitionsDoNotWaitForAMemberThatIgnoresRebalances` what follows.
 They play the client's part, so they will not notice a release of librdkafka that mends this.
 
-**Left to try,** for the second: store the size itself with the member. Earlier builds refuse a record with more fields, and check the range of every number in a classic member's, so that needs a new write version, and it has not been tried.
+**Tried, and failed,** for the second: to set the stored bit at every join that follows a revocation, so that a new coordinator assumes growth. That case was then mended.
+But with no growth it costs a needless revocation, and so another such join: while takeovers keep falling before the sync, the group never settles. `TestLibrdkafkaIsMendedThoughATakeoverComesBetweenEachJoinAndItsSync` failed.
+
+**Left to try:** store the size itself with the member. Earlier builds refuse a record with more fields, and check the range of every number in a classic member's, so that needs a new write version.
+Or read the catalog before each such join is taken, which costs a trip to the store in every cooperative rebalance.
 We know of nothing to try for the first.

@@ -11,6 +11,7 @@ import (
 	"driftlog/internal/format"
 	"driftlog/internal/kafka/compat"
 	"driftlog/internal/log/part"
+	"driftlog/test/known"
 )
 
 // staysOpen waits for longer than any alarm.
@@ -39,6 +40,22 @@ func TestLibrdkafkaIsWokenAFewTimesIfItsOffsetsDoNotCome(t *testing.T) {
 				return
 			} else if wakes > 5 {
 				t.Fatal("it is woken for ever")
+			}
+			c = s.dialAs("librdkafka", "2.16.0")
+		}
+	})
+}
+
+// Each close makes it search for its group's coordinator once. It sends its offsets after the first search that is not lost.
+func TestLibrdkafkaIsWokenForAsLongAsItsSearchesAreLost(t *testing.T) {
+	inVirtualTime(t, Config{}, func(t *testing.T, s *testServer) {
+		const lostSearches = 4
+		c := s.dialAs("librdkafka", "2.16.0")
+		c.addOffsets()
+		for searches := 0; searches <= lostSearches; searches++ {
+			if c.staysOpen() {
+				known.Shows(t, "librdkafka-offsets-hang", "it is left alone after %d searches", searches)
+				return
 			}
 			c = s.dialAs("librdkafka", "2.16.0")
 		}
