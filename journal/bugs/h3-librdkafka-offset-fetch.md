@@ -60,7 +60,9 @@ No wait closes that gap. An application that brings its own offsets never sends 
 
 - Leaving the assignment out of the first heartbeat on every connection. The test above then passes, but a member that keeps reconnecting is never told, and its group waits for it:
   `TestLibrdkafkaIsToldOfAChangeThoughEachHeartbeatComesOnANewConnection` failed.
+- The same, but not twice in a row for one member at one node. Both tests then pass, and with a coordinator killed every 7 or 20 s a dead member's partitions were still read again in 49 to 50 s, in four runs of four.
+  But a survivor that reconnects just after an expulsion hears of it 3.75 s later, and [the promise](../../docs/guarantees.md) is its next heartbeat, however often the coordinator changes. That takes one fault, and this bug takes two, so it was not kept. It was not tried against the bug with the real client.
 - Mending a client that has stopped, by revoking all its partitions afterwards. In the trial that worked if a gain had stopped it. If a revocation had, it still read nothing under either protocol: by its source it is waiting for that revocation to end.
   A node cannot tell which clients have stopped either, so it revokes everything only in the case above, and before the client stops.
 
-**No fix is left to try.**
+**No fix is left to try** that keeps that promise, short of the coordinator telling the node which changes follow an expulsion.

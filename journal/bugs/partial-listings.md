@@ -55,13 +55,16 @@ Some clients ask the brokers of their last Metadata, which may be minutes old. B
 | client | its brokers | repeated names |
 |---|---|---|
 | librdkafka's ListConsumerGroups | up to 5 minutes old | removed from 2.14.2 |
-| its deprecated `list_groups`, KafkaJS, aiokafka | asked for first | kept, but for aiokafka |
+| its deprecated `list_groups` | the same | kept |
+| KafkaJS, aiokafka | asked for first | kept, but for aiokafka |
 | kafka-python | up to 5 minutes old | kept |
 | kafka-go | a few seconds old | kept |
 | Sarama | up to 10 minutes old | removed by `ClusterAdmin`, and kept by programs that ask each `Broker` |
 
 **The fix,** for librdkafka from 2.14.2: a node also lists the shards of any node that has joined its brokers in the last 15 minutes, and those that have left it in the last minute. The deprecated call is told apart by its version 0.
 `TestLibrdkafkasListingHasTheGroupsOfANodeThatItHasNotHeardOf` had a short list before. For those 15 minutes each node's answer may be as large as the whole list.
+
+An independent test of the fix had all 30 groups from ListConsumerGroups after a node had joined, and 22 from the deprecated call. We had wrongly assumed that this asks for Metadata first.
 
 ## What is left
 

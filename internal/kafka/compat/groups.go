@@ -46,7 +46,7 @@ func (c *Conn) RepeatsListings() bool { return c.repeatsListings.Load() }
 func (c *Conn) AppendsListings() bool { return c.appendsListings.Load() }
 
 // MergesOldBrokersGroups is true of a librdkafka that asks the brokers of its last Metadata for their groups, and removes repeated names.
-// Its deprecated call keeps them. That one asks for Metadata first, and is known by its version of ListGroups.
+// Its deprecated call keeps them. That one is known by its version of ListGroups.
 func (c *Conn) MergesOldBrokersGroups(version int16) bool {
 	return version > 0 && c.Gets(NewcomersGroups)
 }
