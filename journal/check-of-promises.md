@@ -614,3 +614,48 @@ Each ran once at its full length, on eight of those crowded cores. **One failed.
 |---|---|--:|---|---|
 | `make chaos-secure` | 47624356 | 518,199 | Failed: "a producer that gave up gets no false ack" was not put to the test (`secure-run-falls-short`). | `late-delivery` (2.1%, by up to 29 s), `named-while-slow` (six probes) |
 | `make chaos-features` | 1601 | 792,502 | Passed, for the first time. Seven aborts were repeated because librdkafka had stranded a batch. | `late-delivery` (0.25%) |
+
+## The method from e62eb0f3 on
+
+An independent check ran the unchanged program as separate processes, each node in a network namespace of its own, on the local store at 30 to 150 ms. It recorded every request and answer, and judged the record with a checker of its own.
+Each run ended with an audit from new nodes and `driftlog verify`. Faults were drawn at random, with no fixed seed. The verdicts are model-labelled, and so is the choice of which open bug breaks which promise.
+
+- **`mixed`** has overlapping kills, stops, pauses of up to 20 s, cuts from peers, store or clients, the loss of all nodes, and a store that hangs, resets, throttles or loses answers.
+  Its clients are idempotent and transactional producers, zombies, groups and exactly-once copiers under both protocols, by franz-go and librdkafka.
+  Raw clients retry and replay at any node, seek, delete events and make topics again. Topics have compaction, retention by time and size, and LogAppendTime.
+- **`timed`** has one fault at a time, on the owner, the coordinator or a member, at about 300 events/s. franz-go produces with stock and with short timeouts, and two groups read live.
+  Raw clients at every node append, commit, and ask for Metadata and `/readyz`. One ack in twelve is probed for promise 11, and a group member falls silent every few seconds.
+
+The checker's rules were not tested with planted faults. Neither kind of run has TLS, logins, zones, Java or a heavy load.
+
+## At e62eb0f3 and 29b64a4c
+
+These runs looked for new bugs, on six cores of a shared machine. None lost, repeated or reordered an event, or tore a transaction.
+
+| commit | runs | what failed |
+|---|---|---|
+| e62eb0f3 | Seven `mixed`, on two to six nodes. One had a store of 1 to 4 ms, one 6,000 more partitions, and one bursts of load and producer ids that rolled over. | 50 in three, and 196 in one |
+| e62eb0f3 | Six `timed`, and five that cut an owner off before a deletion | 50, 56 and 196 |
+| e62eb0f3 | `bad-store` at a lower rate, with kills and pauses added | nothing |
+| 29b64a4c | Three `mixed`, three `timed`, and one that cuts an owner off | 50, 56 and 196 again, and 51 |
+| 29b64a4c | 211 of the project's tests: those that the list or an open bug names, but for `test/clients` and `test/apps` | nothing; they showed 81 of the 115 open bugs |
+
+At 29b64a4c the three `mixed` runs shared three cores, and eight stops took 2.0 to 2.5 s (51). In another run with six cores to itself, the slowest of 34 took 1.72 s.
+
+The checker raised three alarms that were not new bugs. A producer was fenced after its previous transaction had timed out (`timed-out-and-fenced`). A `read_committed` fetch from just before the log's start got a marker at a deleted, aborted event's offset, which is how nodes take a reader past it.
+And a KIP-848 group had two partitions unread when its run ended, probably as it waited out the session of a member that had closed during a fault.
+
+### Deleted events after a slow store
+
+The store took 0.5 to 3 s longer over each request for 12 s. Then it was well, and the owner was cut from it and from its peers. DeleteRecords was answered at another node.
+The cut node served the deleted events for 8.3 to 9.2 s more, in five rounds of six, where 5 s are allowed (196). Without the slow spell it was 2.4 s at most. With a fixed delay of 1 or 2 s it served none, which was not traced.
+By the code, a node limits the age of its log only once it calls the store silent, and that takes four round trips of the latency that it last measured.
+
+### Retention after an outage and a death
+
+After an outage of 27 s and the death of a node that was not the owner, a retention of 25 s took effect 68 s late (50). With the outage alone it was 39 s, and with single faults of nodes up to 49 s.
+By the code, a pack that the store holds up can be stamped 35 s late, and [the grace after a failure](bugs/expired-before-its-ack.md) adds 25 s to that.
+
+### A member that is cut from its owner
+
+It refused appends after 1.2 s, as promised, and stayed in every node's Metadata until 2.9 s, in three cuts of three (56). Producers with short timeouts waited 3.2 s for an ack. The cause was not traced.
