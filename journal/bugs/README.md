@@ -300,3 +300,4 @@ T transactions, H a hang, S security, M memory, P a promise of time, and C a tes
 | [dropped-in-a-short-cut](dropped-in-a-short-cut.md) | A short cut fails librdkafka's queries for watermarks (open) |
 | [java-poll-overtaken](java-poll-overtaken.md) | Java's poll throws and skips events as it hears of a new leader (open) |
 | [librdkafka-offsets-hang](librdkafka-offsets-hang.md) | librdkafka can hang in `send_offsets_to_transaction` (open) |
+| [named-while-apart](named-while-apart.md) | A member that has lost its owner stays in the maps (open) |
