@@ -11,6 +11,9 @@ And a node that was shut out handed its lanes to others of its own size.
 **The fix.** The grant now ends when the whole cluster's groups take that much. Beyond it a shard may still grow back to its size at its opening, so that a member that leaves can come back.
 No node is shut out for its groups any more.
 
+**What that broke.** An independent test restarted a large node beside two small ones, which took its lanes and kept them. The groups took three times their room, so shards that had opened idle had no byte for a member or a transaction.
+A shard now always has its eighths on top of its commits and ids, which no opening raises (`TestAnIdleGroupResumesHoweverFullTheClusterIs`). One whose members already take more than that admits new ones only as others leave.
+
 | option that lost | |
 |---|---|
 | Only bound the grants. | Equal nodes can still overfill the room while they are cut off from each other, and earlier builds have done so. |

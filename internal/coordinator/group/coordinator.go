@@ -73,7 +73,7 @@ func NewCoordinator(host *shard.Host, config Config) *Coordinator {
 		config.Now = time.Now
 	}
 	return &Coordinator{config: config, origin: &deputy.Origin{Caller: auth.Unrestricted}, machines: shard.Admit(host, shard.Tenant[*machine]{
-		FirstKind: firstKind, LastKind: lastKind, Charge: recordBytes,
+		FirstKind: firstKind, LastKind: lastKind, Charge: recordBytes, Lasting: []byte{byte(groupRecord), byte(commitRecord)},
 		Load: func(state *shard.State, now shard.Time) (*machine, error) {
 			return newMachine(state, now, config)
 		},

@@ -178,6 +178,22 @@ func TestASuccessorLoadsNoMoreGroupsThanItHasRoomFor(t *testing.T) {
 	}
 }
 
+// A larger node has admitted the groups.
+func TestAnIdleGroupResumesHoweverFullTheClusterIs(t *testing.T) {
+	r := newRig(t)
+	for p := range int32(2000) {
+		r.topics.create(fmt.Sprint("topic-", p), 1)
+		answer(r, r.commit(outsider, format.Partition{Topic: format.TopicID(2 + p)}, 1))
+	}
+	r.maxBytes = 2 << 20
+	r.elsewhere = func() []format.ShardSize { return []format.ShardSize{{Shard: testShard ^ 2, Bytes: 10 << 20}} }
+	r.takeOver()
+	r.pass(time.Second)
+	if state := r.machine().state; state.Bytes() < r.maxBytes/int(format.Shards) || !state.HasRoom(r.maxBytes/int(format.Shards)/4) {
+		t.Errorf("a shard with %d bytes of commits has no room for members", state.Bytes())
+	}
+}
+
 // Any node may come to hold the shards that are elsewhere.
 func TestNoNumberOfTakeoversLetsMembersFillMoreThanANodeCanHold(t *testing.T) {
 	for _, elsewhereBytes := range []int32{0, 4 << 20} {

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"slices"
 	"sync/atomic"
 
 	"driftlog/internal/format"
@@ -71,14 +72,16 @@ func (c *contents) maxBytes(need Need) int {
 	bytes := max(c.bytes+need.partOf(r.maxBytes)-taken, need.partOf(r.ownBytes()))
 	// The shards that a node takes over may fill it. What exists keeps its eighths on top of them.
 	// Each opening grants those anew, so the one for what lasts ends at twice the room, and the other at lastEighths.
-	// Both count the whole cluster, since lanes merge. Beyond that, what is given back can be taken again.
+	// Both count the whole cluster, since lanes merge. Beyond that, what is given back can be taken again,
+	// and the eighths are counted from what lasts, which no opening raises.
 	if openings := r.openings.Load(); openings != c.baseOpenings {
 		c.baseBytes, c.baseOpenings = c.bytes, openings
 	}
+	eighths := int(Start-need) * (r.maxBytes / int(format.Shards) / needDivisor)
 	if need == Resume && taken <= r.maxBytes/needDivisor*lastEighths || need == Grow && taken <= 2*r.maxBytes {
-		bytes = max(bytes, c.baseBytes+int(Start-need)*(r.maxBytes/int(format.Shards)/needDivisor))
+		bytes = max(bytes, c.baseBytes+eighths)
 	} else if need == Resume {
-		bytes = max(bytes, c.baseBytes)
+		bytes = max(bytes, c.baseBytes, c.lastingBytes+eighths)
 	}
 	return min(bytes, need.partOf(MaxBytes))
 }
@@ -86,6 +89,12 @@ func (c *contents) maxBytes(need Need) int {
 func (c *contents) grow(bytes int) {
 	c.bytes += bytes
 	c.room.bytes.Add(int64(bytes))
+}
+
+func (c *contents) growRecord(of *Tenant[Machine], key string, bytes int) {
+	if c.grow(bytes); slices.Contains(of.Lasting, key[0]) {
+		c.lastingBytes += bytes
+	}
 }
 
 // release is for contents that are thrown away.

@@ -65,7 +65,7 @@ func (s *State) Put(key string, value []byte) {
 	if bytes.Equal(old, value) {
 		return
 	}
-	c.grow(s.charge(key, value) - s.charge(key, old))
+	c.growRecord(s.tenant, key, s.charge(key, value)-s.charge(key, old))
 	if len(value) == 0 {
 		delete(c.records, key)
 	} else {
@@ -138,6 +138,8 @@ type contents struct {
 
 	records map[string][]byte // as they will be once all output is committed
 	bytes   int
+	// lastingBytes is the part of that in records of [Tenant.Lasting] kinds.
+	lastingBytes int
 	// room is the host's, and counts bytes for as long as the shard is open.
 	room *room
 	// baseBytes is what bytes was when room.openings was baseOpenings.
@@ -188,7 +190,7 @@ func load(id format.Shard, records map[string][]byte, tenants []*Tenant[Machine]
 			c.release()
 			return nil, fmt.Errorf("record %q is of no kind that this build knows", key)
 		}
-		c.grow(tenants[i].Charge(key, value))
+		c.growRecord(tenants[i], key, tenants[i].Charge(key, value))
 	}
 	for _, tenant := range tenants {
 		machine, err := tenant.Load(&State{tenant, c}, now)

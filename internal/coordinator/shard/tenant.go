@@ -21,6 +21,8 @@ type Tenant[M Machine] struct {
 	// Charge is what a record takes of the shard's room. Over all the tenant's records it must
 	// come to no less than [RecordBytes], but for a fixed amount. The value is never empty.
 	Charge func(key string, value []byte) int
+	// Lasting are the kinds that outlast members and open transactions, and so are never made for [Resume].
+	Lasting []byte
 }
 
 // A Machine is one tenant's part of one shard, for as long as the shard is open.
@@ -57,7 +59,7 @@ func Admit[M Machine](h *Host, t Tenant[M]) Machines[M] {
 		}
 	}
 	load := func(s *State, now Time) (Machine, error) { return t.Load(s, now) }
-	h.tenants = append(h.tenants, &Tenant[Machine]{t.FirstKind, t.LastKind, load, t.Charge})
+	h.tenants = append(h.tenants, &Tenant[Machine]{t.FirstKind, t.LastKind, load, t.Charge, t.Lasting})
 	return Machines[M]{h, len(h.tenants) - 1}
 }
 

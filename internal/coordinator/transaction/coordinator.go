@@ -62,7 +62,7 @@ func NewCoordinator(host *shard.Host, config Config) *Coordinator {
 		config.Lists = host.ListOpen
 	}
 	return &Coordinator{config: &config, origin: &deputy.Origin{Caller: auth.Unrestricted}, machines: shard.Admit(host, shard.Tenant[*machine]{
-		FirstKind: firstKind, LastKind: lastKind, Charge: recordBytes,
+		FirstKind: firstKind, LastKind: lastKind, Charge: recordBytes, Lasting: []byte{idRecord},
 		Load: func(state *shard.State, now shard.Time) (*machine, error) { return newMachine(state, now, &config) },
 	})}
 }
