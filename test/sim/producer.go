@@ -378,7 +378,8 @@ func (r *request) Done() {
 	n.count(sparedAnError, spared && r.Err == nil && n.now-r.arrivedAt > 3*n.scenario.latency.most+n.scenario.limits.FlushInterval)
 	n.count(oldRouteRefused, r.Err == lane.ErrOldRoute)
 	n.count(reuseRefused, r.Err == lane.ErrOutOfOrder)
-	r.connection.finished = r.connection.finished || r.Err == lane.ErrOldRoute
+	behindARefusal := r.connection.finished
+	r.connection.finished = behindARefusal || r.Err == lane.ErrOldRoute
 	isGap := r.Err == lane.ErrMidstream || r.Err == lane.ErrOvertaking
 	if first := r.connection.gap; isGap && !r.InDoubt && (first == nil || b.bytes.BaseSequence() < first.bytes.BaseSequence()) {
 		r.connection.gap = b
@@ -393,7 +394,7 @@ func (r *request) Done() {
 		n.failf("needless error: %v refuses %v, although only another node has failed", n, b)
 	case r.InDoubt && b.producer.plain && n.scenario.planned:
 		n.failf("needless doubt: %v does not say whether %v is stored, although nothing has failed", n, b)
-	case r.Err == lane.ErrOldRoute && n.scenario.planned && b.producer.spared && b.producer.seenToRise() && !b.seemsOvertaken():
+	case r.Err == lane.ErrOldRoute && !behindARefusal && n.scenario.planned && b.producer.spared && b.producer.seenToRise() && !b.seemsOvertaken():
 		n.failf("needless refusal: %v refuses %v, although nothing has failed and none as new has gone another way", n, b)
 	case r.Err == nil && r.Offset != b.offset:
 		n.failf("false ack: %v acknowledges %v at offset %d of %v, but its durable offset is %d", n, b, r.Offset, r.Partition, b.offset)
