@@ -40,6 +40,7 @@ The commonest case needs no read: a trim that ends just after the partition's la
 
 We did not have a trim refused when its read fails. A trim is how an operator gets readers past a pack that is lost or not served, and retention would stop at such a pack.
 Nor would that help with an earlier build's trims, whose events are gone. While gets hang, DeleteRecords still waits up to 5 s, or half of its timeout, for that read. No promise bounds that time.
+Left to try: find the gap later, once the store serves the pack and before that is deleted.
 
 ## Sarama
 

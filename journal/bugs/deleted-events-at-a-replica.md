@@ -47,6 +47,8 @@ With the store paused, its first fetch was held for 2 s, and was then refused. W
 **The fix.** Such an echo counts for nothing, and no echo counts for `MaxAge`. The test is `TestAnEchoStandsInForTheStoreOnlyIfItsOwnerIsSureOfItsLaneAndTheReadHasNoMaxAge`.
 
 **The cost.** A member that wakes on a slow store waits for the store's answer before it serves, as its owner does.
+An independent test measured two more, once each. When an owner was paused for 1.2 s on a store that took 3 s, its members refused events for 4 s.
+And in an outage, members stop serving a compacted topic with a `max.compaction.lag.ms` of 2 s after 2 s, as its owner does, where they went on for 11.
 
 ## An owner that is cut off after a slow store
 

@@ -19,6 +19,6 @@ A shard now always has its eighths on top of its commits and ids, which no openi
 | Only bound the grants. | Equal nodes can still overfill the room while they are cut off from each other, and earlier builds have done so. |
 | Have a node that is shut out start afresh after a wait. | All would stop again each time, and none would stay up for the groups to be deleted. |
 
-**The cost.** `inherited-groups` and `small-and-cut-off` are as they were at 5b3c11be: a node that has to hold too many groups passes `--memory`. Under a container's limit it is killed, with no message of its own.
+**The cost.** Past two and a quarter rooms, members and transactions can be refused that 5b3c11be took. `inherited-groups` and `small-and-cut-off` are open again: a node that has to hold too many groups passes `--memory`. Under a container's limit it is killed, with no message of its own.
 
-**The tests.** `TestNoNumberOfTakeoversLetsMembersFillMoreThanANodeCanHold`, `TestTheLastNodeServesGroupsThatItHadLeftToALargerOne` and `TestEqualNodesRefuseNothingThatTheyHaveAdmitted`.
+**The tests.** `TestNoNumberOfTakeoversLetsMembersFillMoreThanANodeCanHold` shows the bug. `TestTheLastNodeServesGroupsThatItHadLeftToALargerOne` and `TestSmallNodesServeMembersAndTransactionsOnceTheLargeOneHasRestarted` show that small nodes go on serving.

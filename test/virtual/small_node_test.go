@@ -3,6 +3,8 @@
 package virtual_test
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -56,6 +58,42 @@ func TestTheLastNodeServesGroupsThatItHadLeftToALargerOne(t *testing.T) {
 		commits, err := c.Client().Admin().FetchOffsets(t.Context(), groups[0])
 		if last, _ := commits.Lookup(orders, 0); err != nil || last.At != 7 {
 			t.Errorf("the group is at %d: %v", last.At, err)
+		}
+	})
+}
+
+// The small ones are most of the nodes, so they keep what they have taken over.
+func TestSmallNodesServeMembersAndTransactionsOnceTheLargeOneHasRestarted(t *testing.T) {
+	virtual.Run(t, func(t *testing.T, c *virtual.Cluster) {
+		large := c.Start(1)[0]
+		c.CreateTopic(orders, bulkyPartitions)
+		groups := commitBulkily(t, c)
+		producer := c.Client(kgo.TransactionalID("payer"), kgo.RecordPartitioner(kgo.ManualPartitioner()))
+		pay := func(events int) {
+			t.Helper()
+			records := make([]*kgo.Record, events)
+			for i := range records {
+				records[i] = &kgo.Record{Topic: orders, Partition: int32(i % bulkyPartitions)}
+			}
+			if err := errors.Join(producer.BeginTransaction(), producer.ProduceSync(t.Context(), records...).FirstErr(), producer.EndTransaction(t.Context(), kgo.TryCommit)); err != nil {
+				t.Fatal(err)
+			}
+		}
+		pay(8 * bulkyPartitions) // one past each commit
+		small := []*virtual.Node{c.Launch(leastMemory), c.Launch(leastMemory)}
+		time.Sleep(30 * time.Second)
+		large.Stop()
+		small[0].AwaitReady()
+		small[1].AwaitReady()
+		large.Restart().AwaitReady()
+		time.Sleep(10 * time.Second)
+
+		pay(1)
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		member := c.Client(kgo.ConsumerGroup(groups[0]), kgo.ConsumeTopics(orders), kgo.DisableAutoCommit(), kgo.ConsumeResetOffset(kgo.NewOffset().AtStart()))
+		if fetches := member.PollFetches(ctx); fetches.Err() != nil || fetches.Records()[0].Offset != 7 {
+			t.Errorf("a member gets %d events and %v, want those from its commit on", fetches.NumRecords(), fetches.Err())
 		}
 	})
 }
