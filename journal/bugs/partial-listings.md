@@ -78,3 +78,7 @@ The first needs A or B to list the group. The second needs C not to, or it has t
 - Nodes could record when each client last got Metadata, and ask each other before they refuse. They know a client only by its host and `client.id`, which a program's producers and consumers share with its admin client by default, so one of those would vouch for it.
   And librdkafka and Sarama also learn of nodes from FindCoordinator, and a record dies with its node. Each such gap refuses a sound listing on a quiet cluster. It needs a new request between nodes, and was not built.
 - The oldest node could list everything. Then a client whose Metadata is from a moment when that node was out of the brokers gets an empty list, which is worse. Tools would also show that node as every group's coordinator.
+
+An independent reading accepted that for clients which keep repeats, and named two for which it is a choice and no proof.
+Sarama's `ClusterAdmin` removes repeats, but a program that asks each `Broker` sends the same request, and would get each group several times.
+aiokafka removes them too, and meets only the limit of 250 ms. To give it the groups that have just left is **left to try**. It names no software, so nodes can only guess at it, and a wrong guess gives another client a name twice.
