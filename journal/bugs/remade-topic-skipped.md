@@ -15,7 +15,7 @@
 - **Refuse:** POLICY_VIOLATION, for as long as it asks for that offset.
 
 We ran the case above with group members of six clients, on one node and on three, once for each answer. These are the new events that a member got, of 30, if it was stopped while its topic was made again.
-Each cell has `earliest` and then `latest`. kafka-python got 30 throughout, and kafka-go 20, even without the patch.
+Each cell has `earliest` and then `latest`. kafka-python got 30 throughout, and kafka-go 20, even without the patch. The first test, of an earlier build, saw kafka-python skip too. We have not traced that difference.
 
 | | nodes | as it is | reset | rewind | refuse |
 |---|---|---|---|---|---|
