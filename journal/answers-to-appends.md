@@ -38,7 +38,7 @@ So a retry must match its original.
 
 The digest was first a CRC32C, which [could not tell some ordinary events apart](wrong-answers.md#a-digest-that-was-a-crc). It is now made of an XXH64 of each field.
 Validation already walks every record, so it works the digest out on the way. An entry with no digest, from release 0.1 or from before the write version is raised, is compared with the log.
-If its original has been deleted too, only Java, which never uses a sequence twice, was told that it was stored, and [is now left in doubt](bugs/l2-used-sequences.md). Others are told that they are out of order and store it again: a duplicate is better than a loss.
+If its original has been deleted too, only Java, which never uses a sequence twice, was told that it was stored, and [is now left in doubt](bugs/l2-used-sequences.md). Others are told that they are out of order, and then stored it again: a duplicate is better than a loss. [That copy is now refused](bugs/late-retries-and-foreign-ids.md).
 
 That refusal can be untrue, and we looked for a better one. There is none: the retry and a new batch with the same sequence and count are alike in all that the node still has, and
 "perhaps stored" would be retried for ever. It needs an entry from write version 1, since only Java has a live retry that is older than an entry's five digests.

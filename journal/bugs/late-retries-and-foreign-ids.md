@@ -8,6 +8,7 @@ Such an entry has no digests, so a retry whose original has been deleted gets OU
 **That is fixed** by [the refusal of copies](l19-new-epochs.md#the-fix), which takes an unknown digest for a match. The test is `TestARetryOfADeletedBatchOfFormat1IsNotStoredAgain`.
 
 The first refusal is still untrue, and is open as `format-1-retry`. [The other answers that we weighed](../answers-to-appends.md#the-same-events) lose an event, or are retried for ever.
+An independent reading calls that a trade-off and no proof: REQUEST_TIMED_OUT would be true, and a client with a deadline would not retry it for ever. That was not built.
 
 ## Java's late retry of a deleted batch
 

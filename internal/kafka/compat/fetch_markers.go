@@ -1,6 +1,7 @@
 package compat
 
 import (
+	"bytes"
 	"iter"
 	"math"
 	"strings"
@@ -228,12 +229,13 @@ func keepEvents(r *lane.Read) bool {
 func (f *Fetch) MisreadsAborts() bool { return f.mayBeKafkaJS() }
 
 // BlankAborts puts one marker in the place of each run of aborted batches and markers, so that a read needs no list of aborts.
+// Other clients can pass for KafkaJS, so it leaves a read as it is stored unless an aborted batch may have that key.
 func BlankAborts(r *lane.Read) {
 	if r.Err != nil || len(r.Aborts) == 0 {
 		return
 	}
 	var pieces [][]byte
-	var inRun, aborted bool
+	var inRun, misread bool
 	for b, hidden := range archive.Hidden(r.Batches, r.Aborts) {
 		if hidden && inRun {
 			batch.Batch(pieces[len(pieces)-1]).Place(b.NextOffset()-1, lane.AnyLeaderEpoch)
@@ -242,13 +244,19 @@ func BlankAborts(r *lane.Read) {
 		} else {
 			pieces = append(pieces, b)
 		}
-		inRun, aborted = hidden, aborted || hidden && !b.Control()
+		inRun, misread = hidden, misread || hidden && !b.Control() && mayHaveZeroKey(b)
 	}
-	if !aborted {
+	if !misread {
 		return
 	}
 	r.Batches, r.Bytes, r.Aborts = pieces, 0, nil
 	for _, piece := range pieces {
 		r.Bytes += len(piece)
 	}
+}
+
+// mayHaveZeroKey decompresses nothing, since that would cost a fetch more than its size warrants.
+func mayHaveZeroKey(b batch.Batch) bool {
+	const lengthAndKey = "\x08\x00\x00\x00\x00"
+	return b.Codec() != batch.Uncompressed || bytes.Contains(b[batch.HeaderBytes:], []byte(lengthAndKey))
 }

@@ -564,7 +564,7 @@ var table = []workaround{
 	{
 		name: "blank-aborts", affects: []releases{kafkaJS.all()},
 		problem: "A consumer takes an event whose key is four zero bytes for the end of an aborted transaction, and delivers the rest of that.",
-		remedy:  "Under `read_committed` it gets a marker in place of each run of aborted batches.",
+		remedy:  "Under `read_committed` it gets a marker in place of each run of aborted batches, if one of them is compressed or has those bytes.",
 		code:    "kafka/compat/fetch_markers.go", journal: "bugs/kafkajs-key-zero.md",
 	},
 	{

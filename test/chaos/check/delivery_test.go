@@ -222,6 +222,9 @@ func TestOnlyAPartitionThatWaitedForLibrdkafkaToDialANodeAgainIsPutDownToItsBack
 		"another node had been cut off":       func(h story) { h["cut"].Node = "n5" },
 		"that node had only been frozen":      func(h story) { h["cut"].Effect = history.Frozen },
 		"it had reached that node since":      func(h story) { h["last request"].At = s(-1) },
+		"it had fetched elsewhere since the refusal": func(h story) {
+			h["earlier turn"] = &history.Entry{Kind: history.Turned, At: s(2), Client: "member", Node: "n2"}
+		},
 		"the cut was long enough ago to forget": func(h story) {
 			h["last request"].At, h["cut"].Asked, h["cut"].At, h["mend"].Asked, h["mend"].At = s(-20.1), s(-20), s(-20), s(-18), s(-18)
 		},

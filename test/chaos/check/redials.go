@@ -47,6 +47,7 @@ func (r *redials) take(c *conditions, e history.Entry) {
 	case e.Kind == history.Turned:
 		silence := r.silences[e.Node]
 		refusedAt, refused := r.refusedAt[e.Partition]
+		delete(r.refusedAt, e.Partition)
 		beganIt := func(f *fault) bool {
 			return f.node == e.Node && (f.effect == history.ClientCut || f.effect == history.Isolated) &&
 				f.outer.overlaps(silence) && silence.to-f.outer.to < 2*maxBackoff
