@@ -25,27 +25,25 @@ Each node lists once more at its start. When a cluster with transactions starts 
 **What an independent test of the fix found.** An operator who has only a short copy deletes `transactional/`. But owners put it back and kept their needs, so the lane was refused at the next cold start.
 An owner whose lane has needs and is not listed now drops them, by a record in its chain: `TestALaneDropsItsNeedsOnlyIfAnOperatorHasWaivedThem`.
 
-## A batch of which the coordinator had not heard
-
-Nothing waits for the frame that precedes an ack. If it was lost, or the coordinator changed, the commit's record lacked that batch until the part's owner said that its marker was committed.
-A copy with the coordinator's lane from that tenth of a second, and the partition's from just before the batch, passed.
-
-**The fix.** Before it records a commit, the coordinator *calls the roll*: it sends Check to each part's owner, which answers from memory. That answer's frame has its progress, and a new owner's begins at its open record.
-A node of 5b3c11be answers too, after a round trip to the store.
-
-The first form was set aside unsimulated, and had three faults.
-
-| fault | found by | mend |
-|---|---|---|
-| A commit waited for the owner of a deleted topic until its transaction timed out. | reading; the simulator failed 2 of 60 runs until this and the next were mended | Such a part counts as present. |
-| A commit that came in time was timed out as soon as its partition had an owner again. | reading | No part times out while a commit waits. |
-| It checked its permit again after the wait. A deputy's lasts about a second, so any takeover gave NOT_COORDINATOR. | reading | It needs none: a waiting commit is dismissed when its transaction ends. |
-
-**The tests** are those of roll_call_test.go. They replace an expected failure of the courier's, which lost a notice: that can still happen, and no longer matters.
-
-**The cost.** Each commit takes one more round trip between nodes. While one of its partitions has no owner it is not recorded, so readers of its other partitions wait too. Its producer waited before as well.
-
 ## What is left
 
-Transactions that nodes of 5b3c11be handled record no needs. A node, unlike `verify`, also misses the needs of a lane whose `transactional/` object is not in the copy, or that the store will not serve. It warns of the second.
-So the documents still ask for a copy of a stopped cluster, and for `verify`.
+Nothing waits for the frame that precedes an ack. If it is lost, or the coordinator changes, the commit's record lacks that batch until the part's owner says that its marker is committed.
+A copy with the coordinator's lane from that tenth of a second, and the partition's from just before the batch, passes. `TestAShardHearsOfABatchThoughItsFirstNoticeIsLost` is expected to fail.
+
+A node, unlike `verify`, also misses the needs of a lane whose `transactional/` object is not in the copy, or that the store will not serve. It warns of the second.
+
+## A roll call, tried and taken out
+
+Before it recorded a commit, the coordinator sent Check to each part's owner, which answered from memory in a frame with its progress. The code is in 3d791b11, 30aca84c and c802c6a7.
+Its first form failed 2 of 60 simulated runs. With three mends it passed 2,000, and the tests of whole clusters. An independent reading then found two more faults, which no simulated client could meet.
+
+| fault | |
+|---|---|
+| A commit waited for the owner of a deleted topic until its transaction timed out. | mended |
+| A commit that came in time was timed out as soon as its partition had an owner again. | mended while the commit waited |
+| It checked its permit again after the wait. A deputy's lasts a second, so a takeover gave NOT_COORDINATOR. | mended by dropping the check |
+| A waiting commit is put off every 3 s, and its transaction could time out in the client's backoff. | not mended |
+| **A waiting commit could take in part of the next transaction.** franz-go up to 1.20.7 goes on in the same epoch once it has given a commit up. Its next batch joins a part that is still open, and under KIP-890 never reaches the coordinator. | not mended |
+
+The last two come of the wait itself: a commit that is recorded as it arrives has neither. They were not shown on real processes. They would tear or end transactions in an ordinary failure, to protect a copy that the documents tell users not to make.
+A short bound on the wait would narrow both, and leave this bug too. Left to try: have a part's owner hold further batches once it has answered, until it hears the outcome.

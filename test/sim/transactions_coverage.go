@@ -111,7 +111,7 @@ func (w *world) note(path transactionPath, reached bool) bool {
 func (n *node) noteMessage(m part.Message) {
 	isOutcome, later := m.Kind == part.Commit || m.Kind == part.Abort, m.Kind == part.Enlist && m.Term > m.Part.Opened
 	n.note(placeSwept, m.Kind == part.Swept)
-	n.note(partChecked, m.Kind == part.Open && m.Nonce == 0)
+	n.note(partChecked, m.Kind == part.Open)
 	n.note(partInherited, later && !m.Part.IsGroup())
 	n.note(groupPartInherited, later && m.Part.IsGroup())
 	if m.Kind.ToShard() || m.Part.IsGroup() {
@@ -120,5 +120,5 @@ func (n *node) noteMessage(m part.Message) {
 	open, t := n.transactions.openPart(m.Part.Partition, m.Producer.ID), n.holder(holding(m.Part.Partition))
 	n.note(zombieHeard, isOutcome && t != nil && t.superseded())
 	n.note(lateOutcome, isOutcome && t != nil && open != nil && open.first != m.Part.First)
-	n.note(phantomForgotten, m.Kind == part.Check && m.Nonce == 0 && t != nil && open == nil)
+	n.note(phantomForgotten, m.Kind == part.Check && t != nil && open == nil)
 }

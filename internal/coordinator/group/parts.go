@@ -147,9 +147,7 @@ func (m *machine) hearOfPart(message part.Message) {
 		}
 		confirmed(part.Closed)
 	case part.Check:
-		if p != nil && message.Nonce != 0 {
-			ps.send(message.Answer(part.Open, ps.term))
-		} else if p != nil {
+		if p != nil {
 			confirmed(part.Open)
 		} else {
 			confirmed(part.Closed)

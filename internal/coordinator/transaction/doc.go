@@ -24,7 +24,6 @@
 //	requests.go     what producers ask; places.go is what they add, and its sweeps
 //	challenge.go    how a new owner tells an Add from a late copy
 //	doom.go         a transaction that has lost a batch
-//	roll_call.go    what a commit hears from its parts before it is recorded
 //	parts.go        what parts' owners say, and are told
 //	machine.go      one shard's ids, their deadlines and their expiry; records.go is what it stores
 //	admin.go        what operators ask

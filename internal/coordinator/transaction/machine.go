@@ -136,9 +136,6 @@ type waiter struct {
 	// places are those that it waits to have swept, and sweepAt is when they are asked again.
 	places         []part.Place
 	sweepAt, until time.Duration
-	// call is nil unless it waits for a roll call. It then has no answer yet, and goes on with resume.
-	call   *rollCall
-	resume func() error
 }
 
 func newMachine(state *shard.State, now shard.Time, config *Config) (*machine, error) {
@@ -315,15 +312,6 @@ func (t *id) answerOnceMarked(ticket shard.Ticket) {
 
 // settle answers the waiters that are ready.
 func (t *id) settle() {
-	if i := slices.IndexFunc(t.waiters, func(w *waiter) bool { return w.call != nil && w.ready() }); i >= 0 {
-		w := t.waiters[i]
-		t.waiters = slices.Delete(t.waiters, i, i+1)
-		if err := w.resume(); err != nil {
-			t.machine.state.Reply(shard.Reply{Ticket: w.ticket, Err: err})
-		}
-		t.settle()
-		return
-	}
 	t.waiters = slices.DeleteFunc(t.waiters, func(w *waiter) bool {
 		ready := w.ready()
 		if ready {

@@ -56,9 +56,7 @@ func (m *machine) hear(message part.Message) {
 	case e == nil:
 	case kind == part.Closed:
 		t.forget(e)
-	case kind == part.Open && message.Nonce != 0:
-		t.notePresent(e, message)
-	case kind == part.Open && e.outcome == undecided && e.checked && !t.callsRoll():
+	case kind == part.Open && e.outcome == undecided && e.checked:
 		t.fence()
 		t.save()
 	}

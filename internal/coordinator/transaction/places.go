@@ -122,7 +122,7 @@ func (t *id) forgetPlaces() {
 	}
 	t.added, t.addsUnknown, t.movedOn, t.doomed = nil, false, false, false
 	t.challenge = challenge{}
-	t.dismiss(func(w *waiter) bool { return w.places != nil || w.call != nil })
+	t.dismiss(func(w *waiter) bool { return w.places != nil })
 }
 
 // distrust is for a place whose part is refused. That has to be final, so the place is not added until it has been swept.
@@ -137,9 +137,7 @@ func (t *id) distrust(p part.Place) {
 }
 
 func (t *id) sweep(w *waiter) {
-	if w.sweepAt = t.machine.now + part.Retry; w.call != nil {
-		t.callRoll(w.call)
-	}
+	w.sweepAt = t.machine.now + part.Retry
 	for _, p := range w.places {
 		if t.needsSweep(p) {
 			t.machine.config.Send(part.Message{Kind: part.Sweep, Producer: t.producer(t.current), Part: part.Name{Place: p}, Nonce: t.nonce})

@@ -106,8 +106,6 @@ type EndRequest struct {
 	HidesLosses bool
 	// Spare is a producer id that nobody has, if NeedsSpare.
 	Spare int64
-
-	calledRoll bool
 }
 
 // NeedsSpare reports whether the producer id may be out of epochs.
@@ -131,10 +129,6 @@ func (r EndRequest) apply(m *machine, ticket shard.Ticket, on part.Connection) e
 		return kerr.TransactionAbortable
 	case !r.OwnEpoch && !r.SentOnce && !t.gate.Pass(on, m.config.Now()):
 		return deputy.ErrOldConnection
-	case r.Commit && !r.calledRoll && t.open():
-		r.calledRoll = true
-		t.afterRollCall(ticket, func() error { return r.apply(m, ticket, on) })
-		return nil
 	case r.OwnEpoch:
 		t.end(wish)
 		t.raiseEpoch()

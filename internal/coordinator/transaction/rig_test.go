@@ -5,7 +5,6 @@ import (
 	"errors"
 	"log/slog"
 	"maps"
-	"math"
 	"slices"
 	"testing"
 	"time"
@@ -159,7 +158,6 @@ const commit, abort = true, false
 
 // end is of the protocol before KIP-890, and endEpoch of that.
 func (r *rig) end(from Epoch, commit bool) shard.Pending[Epoch] {
-	defer r.answerRollCall()
 	return r.For(&deputy.Origin{Caller: auth.Unrestricted, Connection: r.on}).End(EndRequest{ID: ledger, From: from, Commit: commit})
 }
 
@@ -169,24 +167,6 @@ func (r *rig) endEpoch(from Epoch, commit bool) shard.Pending[Epoch] {
 		end.Spare = r.next()
 	}
 	return r.End(end)
-}
-
-// End has the parts' owners answer at once.
-func (r *rig) End(end EndRequest) shard.Pending[Epoch] {
-	defer r.answerRollCall()
-	return r.Coordinator.End(end)
-}
-
-func (r *rig) answerRollCall() {
-	sent := r.sent
-	r.sent = nil
-	for _, m := range sent {
-		if m.Kind == part.Check && m.Nonce != 0 {
-			r.Hear(home, m.Answer(part.Open, math.MaxInt32))
-		} else {
-			r.sent = append(r.sent, m)
-		}
-	}
 }
 
 // partAt is in a partition of topic 1, whose owner has term 1.

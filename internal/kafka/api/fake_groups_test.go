@@ -12,7 +12,6 @@ import (
 	"driftlog/internal/coordinator/shard"
 	"driftlog/internal/coordinator/transaction"
 	"driftlog/internal/format"
-	"driftlog/internal/log/part"
 )
 
 func (b *fakeBackend) TopicByID(id format.TopicID) *catalog.Topic { return b.copyOf(id) }
@@ -39,11 +38,7 @@ func newFakeGroups(topics group.Topics) *fakeGroups {
 		}
 		return host.ListOpen(ctx, from, list)
 	}})
-	g.transactions = transaction.NewCoordinator(host, transaction.Config{Send: func(m part.Message) {
-		if m.Kind == part.Check && m.Nonce != 0 {
-			go g.transactions.Hear(format.ShardOf(m.Producer.TransactionalID), m.Answer(part.Open, 1))
-		}
-	}})
+	g.transactions = transaction.NewCoordinator(host, transaction.Config{})
 	for shard := range g.stored {
 		g.stored[shard] = map[string][]byte{}
 	}

@@ -35,9 +35,7 @@ func (o *Owner) Hear(m part.Message) {
 		}
 		o.sayConfirmed(m.Answer(part.Closed, term))
 	case part.Check:
-		if named && m.Nonce != 0 {
-			o.say(m.Answer(part.Open, term))
-		} else if named {
+		if named {
 			o.sayConfirmed(m.Answer(part.Open, term))
 		} else {
 			o.sayConfirmed(m.Answer(part.Closed, term))

@@ -102,9 +102,7 @@ func New(config Config, state *fold.State, observer Observer) *Lane {
 	l.ctx, l.cancel = context.WithCancel(context.Background())
 	l.due, l.packing = newAlarms(), make(chan struct{}, 1)
 	l.owner = lane.NewOwner(state, config.Limits, 0)
-	if l.owner.Others = config.Progress; config.Progress != nil {
-		config.Progress.Committed(format.LaneSlot{Lane: l.ID, At: state.Next})
-	}
+	l.owner.Others = config.Progress
 	l.owner.Date = l.date
 	l.stepper = lane.NewStepper(l.owner, shell{l}, config.Budget, l.began)
 	l.signs.follow(l.owner)

@@ -83,7 +83,7 @@ const (
 	Closed
 	// Check asks whether a part has landed. It is answered with Open or Closed.
 	Check
-	// Open waits as Closed does, unless the Check has a Nonce: that is a commit's roll call. Earlier builds wait then too.
+	// Open waits as Closed does.
 	Open
 	// Sweep has the owner refuse the producer's writes on every connection that exists now, or that did when
 	// it first heard that Nonce, which is newer than the abort. Only Part.Place is set.
@@ -116,7 +116,7 @@ type Message struct {
 	Term Term
 	// Fenced, in Abort and Unexpected, says that the producer's epoch is over.
 	Fenced bool
-	// Nonce joins an answer to its Sweep, Inquire or Check.
+	// Nonce joins an answer to its Sweep or Inquire.
 	Nonce uint64
 }
 
