@@ -27,9 +27,9 @@ Between the failed dial and the commit's success, the client sends only Metadata
 A fatal code there would end it. But a producer that is starting sends the same bytes, as does one that has queued its request again, and what follows depends on the answer.
 Nor need any node know that a dial has failed. So a node would have to end producers with which nothing is wrong.
 
-A lost batch of a topic that has another is not seen either: the requests are those of a transaction with one event fewer. With the default timeouts, such a transaction times out a minute before its batch does.
+A lost batch of a topic that has another is not seen either: the requests are those of a transaction with one event fewer. With the default timeouts and retries, such a transaction times out a minute before its batch does.
 
-## A rule by partitions, tried and dropped
+## A rule by partitions, tried and not built
 
 A review proposed to refuse a commit with an added but empty partition, if all of its events had keys. Only an event with no key is given to another partition.
 We tried the rule with 3.0.13 and keyed events, before building the way by which a coordinator would learn of keys. Between nodes an append has no flag to spare for that.
@@ -40,12 +40,14 @@ We tried the rule with 3.0.13 and keyed events, before building the way by which
 | One `send` of two raises, and the application goes on: `TestKafkaPythonCommitsAfterASendThatHasRaised`. | commits | **refused, and the producer ends** |
 
 `send` adds the partition before the event is encoded, and only then raises for a timestamp that is no integer. The application has been told, so its commit is sound. A node gets the same requests in both cases.
-Only the time before the commit differs, and a sound transaction may be long too. The rule would also help only where `delivery_timeout_ms` is below the transaction's timeout, and not in the case that was found.
+Only the time before the commit differs, and a sound transaction may be long too. The rule would not help in the case that was first found.
 
-The rule by topics has that cost too, if the event that raised was its topic's only one.
+That is a trade-off, and no proof. The rule by topics has the same cost, if the event that raised was its topic's only one. The rule by partitions would catch a keyed batch that expires or [runs out of retries](#out-of-retries),
+unless its partition has another of that transaction's. It is left to build, with a way to tell the coordinator of keys that nodes of 5b3c11be cannot get wrong.
 
 ## Out of retries
 
 An independent test of applications lost a batch with `retries=3` and an outage of 12 s. The client treats the last retriable error as it does an expiry, so this takes no short `delivery_timeout_ms`.
 There a node had refused the batch. But that node had no store in which to record it, and the refusal is the same for a client that goes on to succeed at another node.
 To remember it until the batch is seen elsewhere would need every node to tell the coordinator, and was not built. Nor would it do: `TestKafkaPythonCannotCommitATransactionOfWhichOneBatchOfTwoHasRunOutOfRetries` shows the loss with tries that reach no node.
+To hold such a batch in place of refusing it was not tried either. Each try would then last `request_timeout_ms`, so three would outlast the transaction, and the batch would take memory for all of an outage.

@@ -34,7 +34,7 @@ A node, unlike `verify`, also misses the needs of a lane whose `transactional/` 
 
 ## A roll call, tried and taken out
 
-Before it recorded a commit, the coordinator sent Check to each part's owner, which answered from memory in a frame with its progress. The code is in 3d791b11, 30aca84c and c802c6a7.
+Before it recorded a commit, the coordinator sent Check to each part's owner, which answered from memory in a frame with its progress. The code is [set aside](../set-aside/commit-hears-its-parts.patch).
 Its first form failed 2 of 60 simulated runs. With three mends it passed 2,000, and the tests of whole clusters. An independent reading then found two more faults, which no simulated client could meet.
 
 | fault | |
@@ -45,5 +45,6 @@ Its first form failed 2 of 60 simulated runs. With three mends it passed 2,000, 
 | A waiting commit is put off every 3 s, and its transaction could time out in the client's backoff. | not mended |
 | **A waiting commit could take in part of the next transaction.** franz-go up to 1.20.7 goes on in the same epoch once it has given a commit up. Its next batch joins a part that is still open, and under KIP-890 never reaches the coordinator. | not mended |
 
-The last two come of the wait itself: a commit that is recorded as it arrives has neither. They were not shown on real processes. They would tear or end transactions in an ordinary failure, to protect a copy that the documents tell users not to make.
+The last two come of the wait itself: a commit that is recorded as it arrives has neither. They would tear or end transactions in an ordinary failure, to protect a copy that the documents tell users not to make.
 A short bound on the wait would narrow both, and leave this bug too. Left to try: have a part's owner hold further batches once it has answered, until it hears the outcome.
+`TestACommitThatItsProducerHasGivenUpTakesInNothingOfTheNextTransaction` fails if a commit waits.

@@ -30,7 +30,7 @@ From release 2, librdkafka takes a new epoch after each abort, so its abort now 
 The other way is a second change of owner, since all that showed a new transaction was in memory. Two things mend that.
 
 - That a producer has moved on is now a bit of its id's record, beside the two that earlier builds take for a date. It is written before the Add or the abort is refused. It replaces the place that such an abort used to add, which needed every marker to be committed.
-- The node that has librdkafka's connection tells the owner that an abort came behind an Add, with no EndTxn between. That client has one connection to its coordinator at a time, so no commit can have come between on another. The node also repeats that abort through a move, for a second.
+- The node that has librdkafka's connection tells the owner that an abort came behind an Add, with no commit between. That client has one connection to its coordinator at a time, so no commit can have come between on another. The node also repeats that abort through a move, for a second.
 
 | considered | why not |
 |---|---|
@@ -40,5 +40,6 @@ The other way is a second change of owner, since all that showed a new transacti
 
 `TestLibrdkafkasAbortBehindAnAddOutlivesTwoMovesAndReversesNoCommit` has whole nodes. The cost is that a transaction's first Add also writes its id's record, in the same segment.
 
-What is left needs the client to lose or leave the Add's connection before an abort is taken there. The fault runs' excuse now asks for that: it no longer takes a refusal on the Add's own connection.
-It does take an Add that was put off, but only if no abort followed it there, or that node was down or frozen. It still takes a fault on any node: in one run librdkafka lost three Adds at nodes that were well, each within seconds of another's fault.
+What is left needs the client to lose or leave the Add's connection before an abort is taken there. The fault runs' excuse no longer takes a refusal on the Add's own connection.
+It now takes an Add that was put off, but only once on its connection, and only if no abort followed it there or that node was down or frozen. A history cannot tell whether that one answer was the challenge, which records nothing.
+For an Add that went unserved it does not ask whether an abort followed, so the runs do not guard that mend. It still takes a fault on any node: in one run librdkafka lost three Adds at nodes that were well, each within seconds of another's fault.

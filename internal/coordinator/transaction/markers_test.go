@@ -62,3 +62,22 @@ func TestAnEndIsAnsweredIfTheTopicThatItWaitsForIsDeleted(t *testing.T) {
 		answer(r, r.add(answer(r, ended)))
 	})
 }
+
+// franz-go up to 1.20.7 goes on in the same epoch once it has given a commit up. So a commit must not wait for any part's owner before it is recorded.
+func TestACommitThatItsProducerHasGivenUpTakesInNothingOfTheNextTransaction(t *testing.T) {
+	for _, ownEpoch := range []bool{false, true} {
+		r := newRig(t)
+		p := r.start()
+		r.enlist(p, a)
+		r.Coordinator.End(EndRequest{ID: ledger, From: p, Commit: true, OwnEpoch: ownEpoch})
+		r.chain.flush()
+		r.wantSent(part.Commit, a) // whose owner is away
+		r.connect()
+		if _, err := outcomeOf(r, r.add(p, b)); err == nil {
+			t.Error("the next transaction adds a partition")
+		}
+		r.say(part.Enlist, p, b)
+		r.chain.flush()
+		r.wantSent(part.Abort, b)
+	}
+}

@@ -99,7 +99,7 @@ type EndRequest struct {
 	SentOnce bool
 	// LeavesEpoch says that the producer asks for a new epoch after each abort.
 	LeavesEpoch bool
-	// BehindAdd says that an AddRequest of this epoch has come on the connection since its last EndRequest.
+	// BehindAdd says that an AddRequest of this epoch has come on the connection since its last commit.
 	// It is only for the abort of a producer that LeavesEpoch, and sends all such requests on one connection at a time.
 	BehindAdd bool
 	// HidesLosses says that the producer commits though a batch has expired, and adds only topics that it has an event for.

@@ -54,7 +54,7 @@ func (s *Server) addPartitionsToTxn(c *call, req *kmsg.AddPartitionsToTxnRequest
 	add.Places = slices.Compact(add.Places)
 	add.SentOnce = c.request().SentOnce()
 	c.showConnection()
-	c.conn.unended.Store(new(add.From))
+	c.conn.uncommitted.Store(new(add.From))
 	attempt := func() shard.Pending[struct{}] {
 		return ifAllowedID(caller, auth.Write, add.ID, c.transactions().Add, add)
 	}
@@ -91,7 +91,7 @@ func (s *Server) addOffsetsToTxn(c *call, req *kmsg.AddOffsetsToTxnRequest) {
 	c.RaiseCharge(c.Charged() + footprintOf(req).bytes())
 	add.SentOnce = c.request().SentOnce()
 	c.showConnection()
-	c.conn.unended.Store(new(add.From))
+	c.conn.uncommitted.Store(new(add.From))
 	attempt := func() shard.Pending[struct{}] { return ifAllowedID(caller, auth.Write, add.ID, ask, add) }
 	maySkipAbort := c.request().MaySkipAbort()
 	replyAfterRepeats(c, attempt, func(_ struct{}, err error) kmsg.Response {

@@ -22,8 +22,10 @@ func (s *Server) endTxn(c *call, req *kmsg.EndTxnRequest) {
 		Commit: req.Commit, OwnEpoch: req.Version >= ownEpochVersion,
 		SentOnce: c.request().SentOnce(), HidesLosses: c.conn.client.HidesLosses(), LeavesEpoch: c.conn.client.AbortedCode() != 0,
 	}
-	if added := c.conn.unended.Swap(nil); added != nil && *added == end.From {
-		end.BehindAdd = end.LeavesEpoch && !end.Commit // librdkafka has one connection to its coordinator
+	if end.Commit {
+		c.conn.uncommitted.Store(nil)
+	} else if added := c.conn.uncommitted.Load(); added != nil && *added == end.From {
+		end.BehindAdd = end.LeavesEpoch // librdkafka has one connection to its coordinator
 	}
 	c.showConnection()
 	c.dateByAdd(req.ProducerID)

@@ -243,3 +243,20 @@ func TestLibrdkafkaBeforeRelease2LeavesItsEpochAfterAnAbort(t *testing.T) {
 		known.Shows(t, "gap-after-an-abort", "nothing makes it ask for a new epoch")
 	})
 }
+
+func TestLibrdkafkasRepeatedAbortStillCountsAsBehindItsAdd(t *testing.T) {
+	inVirtualTime(t, Config{}, func(t *testing.T, s *testServer) {
+		c := s.dialAs("librdkafka", "2.16.1")
+		p := c.addOffsets()
+		expectCode(t, "the commit", c.end(p, 1, true).ErrorCode, nil)
+		s.groups.closeAll()
+		add := &kmsg.AddOffsetsToTxnRequest{TransactionalID: p.TransactionalID, ProducerID: p.ID, ProducerEpoch: p.Epoch, Group: "readers"}
+		expectCode(t, "the next Add", ask[*kmsg.AddOffsetsToTxnResponse](c, add).ErrorCode, kerr.NotCoordinator)
+		expectCode(t, "the abort", c.end(p, 1, false).ErrorCode, kerr.NotCoordinator)
+		s.groups.takeOver()
+		c.send(&kmsg.EndTxnRequest{Version: 1, TransactionalID: p.TransactionalID, ProducerID: p.ID, ProducerEpoch: p.Epoch})
+		c.expectClosed()
+		time.Sleep(time.Second)
+		expectCode(t, "the abort on a new connection", s.dialAs("librdkafka", "2.16.1").end(p, 1, false).ErrorCode, kerr.UnknownProducerID)
+	})
+}

@@ -143,8 +143,8 @@ type transactionState struct {
 	added addedPartitions
 	// lastAdd is for [call.dateByAdd].
 	lastAdd atomic.Pointer[answeredAdd]
-	// unended is the epoch of its last Add, answered or not, unless an EndTxn has followed that.
-	unended atomic.Pointer[transaction.Epoch]
+	// uncommitted is the epoch of its last Add, answered or not, unless a commit has followed that.
+	uncommitted atomic.Pointer[transaction.Epoch]
 	// renewed is for [conn.renew].
 	renewed atomic.Pointer[part.Connection]
 	// transactor is its place among the server's [transactors].

@@ -41,7 +41,8 @@ func (f *features) lostItsAdd(t *transaction) bool {
 	return lost
 }
 
-// cameToNothing is false if a coordinator has had an abort behind the Add, on its connection, since that proves a new transaction.
+// cameToNothing is false if the refusal came on the Add's connection. An Add that was put off must also have had no
+// repeat there that was put off too, and no abort at a node that was running: either has a coordinator record the new transaction.
 func (f *features) cameToNothing(t *transaction, add, refusal history.Entry) bool {
 	if add.Asked > refusal.Asked || add.Conn == refusal.Conn {
 		return false
@@ -50,7 +51,8 @@ func (f *features) cameToNothing(t *transaction, add, refusal history.Entry) boo
 		return slices.Contains(unservedCodes, add.Code)
 	}
 	return !slices.ContainsFunc(t.answers, func(e history.Entry) bool { // it was put off, to see whether it is late
-		return e.Text == "EndTxn" && e.Conn == add.Conn && f.conditions.running(e.Node, span{e.Asked, e.At})
+		repeats := e.Text == add.Text && e.Code == add.Code && e.Asked != add.Asked
+		return e.Conn == add.Conn && (repeats || e.Text == "EndTxn" && f.conditions.running(e.Node, span{e.Asked, e.At}))
 	})
 }
 

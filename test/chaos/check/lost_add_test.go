@@ -47,6 +47,12 @@ func TestOnlyAnAbortAfterALostAddIsAnExpectedFailure(t *testing.T) {
 			h["add"].Code = kerr.ConcurrentTransactions.Code
 			h.add(history.Entry{Kind: history.Answered, Asked: s(143.3), At: s(144.1), Client: client, Node: "n2", Conn: 2, Text: "EndTxn", Code: history.NoAnswer})
 		},
+		"its repeat was put off too": func(h story) {
+			h["add"].Code = kerr.ConcurrentTransactions.Code
+			repeat := *h["add"]
+			repeat.Asked, repeat.At = s(144.1), s(144.2)
+			h.add(repeat)
+		},
 		"no add was sent":          func(h story) { h.drop("add") },
 		"no fault":                 func(h story) { h.drop("freeze owner"); h.drop("thaw owner") },
 		"no node refused":          func(h story) { h.drop("abort") },
