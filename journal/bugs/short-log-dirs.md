@@ -29,3 +29,6 @@ The node woke with a view in which it still owned its lane, and the lane's repli
 
 A node now lets a second pass after any stall before it answers, and checks that it still owns each partition once it has the size. It gives the error to a request from before a pause, since the other answers are old by then.
 `TestLogDirsHaveNoPartitionTwiceThoughANodeIsPaused` failed before. The cost is that second, and that error.
+
+That test then failed in CI, and in about one repeat of 100. The lane was handed back to the woken node while it waited, so both answers were true, each at its time.
+A node now gives the error for a partition that has come to it during the request: one that it first saw elsewhere or, after a stall, one that it has lacked or lost at any time. `TestLogDirsFailIfAPartitionComesFromAnotherNodeMeanwhile` failed before.

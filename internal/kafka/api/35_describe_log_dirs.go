@@ -37,14 +37,18 @@ func (s *Server) describeLogDirs(ctx context.Context, req *kmsg.DescribeLogDirsR
 	if denied != nil {
 		return &kmsg.DescribeLogDirsResponse{ErrorCode: errClusterDenied.Code}
 	}
-	sleep(ctx, time.Until(s.config.Pauses.StalledAt().Add(catchingUp)))
-	awaited := map[format.Partition]bool{}
-	dir := s.logDir(ctx, finder, req, awaited)
+	caughtUp := s.config.Pauses.StalledAt().Add(catchingUp)
+	tries := logDirTries{awaited: map[format.Partition]bool{}, foreign: map[format.Partition]bool{}, stalled: time.Now().Before(caughtUp)}
+	dir := s.logDir(ctx, finder, req, tries)
+	if tries.stalled {
+		sleep(ctx, time.Until(caughtUp))
+		dir = s.logDir(ctx, finder, req, tries)
+	}
 	for dir.ErrorCode != 0 { // a partition may be changing hands, or its topic be new or just deleted
 		if sleep(ctx, timing.Brief); ctx.Err() != nil {
 			break
 		}
-		dir = s.logDir(ctx, finder, req, awaited)
+		dir = s.logDir(ctx, finder, req, tries)
 	}
 	if s.config.Pauses.PausedSince(callOf(ctx).Age().NotBefore) { // the other nodes' answers are from long ago
 		dir.ErrorCode = kerr.KafkaStorageError.Code
@@ -52,9 +56,18 @@ func (s *Server) describeLogDirs(ctx context.Context, req *kmsg.DescribeLogDirsR
 	return &kmsg.DescribeLogDirsResponse{Dirs: []kmsg.DescribeLogDirsResponseDir{dir}}
 }
 
+// logDirTries is what one request has seen so far.
+type logDirTries struct {
+	// awaited may be in no other node's answer, and foreign may be in one.
+	awaited, foreign map[format.Partition]bool
+	// stalled says that this node's view may have missed a change of owner, and the other nodes have answered long before it.
+	stalled bool
+}
+
 // logDir has an error if a partition would be in no node's answer, or the sum of the others would pass for the total.
 // That holds too for one that was just now here, or that an earlier try awaited, and that has gone to another node, which may have answered already.
-func (s *Server) logDir(ctx context.Context, finder *topicFinder, req *kmsg.DescribeLogDirsRequest, awaited map[format.Partition]bool) kmsg.DescribeLogDirsResponseDir {
+// It has one too if a partition has come from such a node meanwhile, and so would be counted twice.
+func (s *Server) logDir(ctx context.Context, finder *topicFinder, req *kmsg.DescribeLogDirsRequest, tries logDirTries) kmsg.DescribeLogDirsResponseDir {
 	dir := kmsg.NewDescribeLogDirsResponseDir()
 	dir.Dir = logDirName
 	questions := lookups{finder: finder}
@@ -68,14 +81,21 @@ func (s *Server) logDir(ctx context.Context, finder *topicFinder, req *kmsg.Desc
 			}
 			p := format.Partition{Topic: topic.ID, Index: index}
 			if owner, _, owned := s.backend.Routes.Leader(p); !owned || owner.ID != s.backend.Routes.Self().ID {
-				if !owned || awaited[p] || s.backend.Routes.JustLeft(p) {
-					dir.ErrorCode, awaited[p] = kerr.KafkaStorageError.Code, true
+				if !owned || tries.awaited[p] || s.backend.Routes.JustLeft(p) {
+					dir.ErrorCode, tries.awaited[p] = kerr.KafkaStorageError.Code, true
 				}
+				if owned || tries.stalled {
+					tries.foreign[p] = true
+				}
+				continue
+			}
+			if tries.foreign[p] || tries.stalled && s.backend.Routes.JustLeft(p) {
+				dir.ErrorCode = kerr.KafkaStorageError.Code
 				continue
 			}
 			questions.ask(topic.Name, index, size, func(answer lane.Lookup, code int16) {
 				if code != 0 || !s.owns(p) { // a replica answers for a lane that has been lost
-					dir.ErrorCode, awaited[p] = kerr.KafkaStorageError.Code, true
+					dir.ErrorCode, tries.awaited[p] = kerr.KafkaStorageError.Code, true
 					return
 				}
 				addSize(&dir, topic.Name, index, answer.Bytes)

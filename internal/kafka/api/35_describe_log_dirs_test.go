@@ -52,3 +52,16 @@ func TestLogDirsHaveAPartitionThatMovesWhileTheyAreAskedFor(t *testing.T) {
 		}
 	})
 }
+
+// Its last owner may have answered while this node awaited another partition.
+func TestLogDirsFailIfAPartitionComesFromAnotherNodeMeanwhile(t *testing.T) {
+	inVirtualTime(t, Config{}, func(t *testing.T, s *testServer) {
+		s.fake.change(func() {
+			s.fake.moved[events(0)], s.fake.settled = true, true
+			s.fake.ownerless = map[format.Partition]bool{events(1): true}
+		})
+		time.AfterFunc(time.Second, func() { s.fake.change(func() { clear(s.fake.ownerless); clear(s.fake.moved) }) })
+		dir := ask[*kmsg.DescribeLogDirsResponse](s.dial(), &kmsg.DescribeLogDirsRequest{Version: 4}).Dirs[0]
+		expectCode(t, "after the move", dir.ErrorCode, kerr.KafkaStorageError)
+	})
+}
