@@ -285,6 +285,7 @@ T transactions, H a hang, S security, M memory, P a promise of time, and C a tes
 | [rolling-restart-librdkafka](rolling-restart-librdkafka.md) | A slow hand-over ends a connection with requests in flight (open) |
 | [late-reads-on-idle-cores](late-reads-on-idle-cores.md) | An event was late when two owners froze in turn |
 | [delayed-commit](delayed-commit.md) | A commit that a cut had held replaced a later one (narrowed) |
+| [bench-skip-when-starved](bench-skip-when-starved.md) | A starved run of the bench reported a skip, which its retention of 10 s explains |
 | [two-rules-of-lag](two-rules-of-lag.md) | The commands and the metric disagreed about lag |
 | [stays-at-old-addresses](stays-at-old-addresses.md) | Consumers in no group stay at the old addresses (open) |
 | [remade-topic-skipped](remade-topic-skipped.md) | Most clients skip the first events of a topic that is made again (open) |
