@@ -64,3 +64,5 @@
 | [held-lookups](held-lookups.md) | The excuse for held lookups, swept spills, the second race, and a start while deletes fail |
 | [second-fixes-after-5b3c11be](second-fixes-after-5b3c11be.md) | Independent tests of 96afc5a7 and of the fixes after it, what those cost, and the leads that are left |
 | [first-fixes-after-5b3c11be](first-fixes-after-5b3c11be.md) | Independent tests of 5b3c11be and of the first fixes after it, what those cost, and the leads that are left |
+| [fourth-fixes-after-5b3c11be](fourth-fixes-after-5b3c11be.md) | Independent tests of e62eb0f3 and of the fixes after it, what those cost, and the leads that are left |
+| [third-fixes-after-5b3c11be](third-fixes-after-5b3c11be.md) | The same for ed801684 |

@@ -38,6 +38,8 @@ We take that for the machine's host, and did not find what it was doing. `make c
 
 ## Leads that have no test yet
 
+[The next review](fourth-fixes-after-5b3c11be.md#leads-that-have-no-test) says which of these, and of the last reading below, are left.
+
 - Under KIP-848 with kills, Java's `poll()` twice threw "Cannot set a new position without a valid current position".
 - Two members of a classic franz-go group once held a partition for 50 ms.
 - Three stalls of readers, which [a narrower check](../bugs/delivery-excuses-after-failures.md) does not explain. That page also has `held-for-an-owner` at 3.5 s.
