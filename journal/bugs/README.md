@@ -303,3 +303,4 @@ T transactions, H a hang, S security, M memory, P a promise of time, and C a tes
 | [librdkafka-offsets-hang](librdkafka-offsets-hang.md) | librdkafka can hang in `send_offsets_to_transaction` (open) |
 | [named-while-apart](named-while-apart.md) | A member that has lost its owner stays in the maps (open) |
 | [planned-refusals-in-a-row](planned-refusals-in-a-row.md) | The simulator took the refusals behind a justified one for needless |
+| [next-batch-committed](next-batch-committed.md) | A commit that was given up took in the next transaction's first batch (open) |
