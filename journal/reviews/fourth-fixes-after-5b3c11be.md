@@ -28,7 +28,7 @@ e62eb0f3 and 7a0a2eb2 ran `make bench` for 10 s, three times in turn, on a separ
 | `swarm`: ack p99, ms | 31,605, no result, 182 | 181, 177, 177 |
 | `transactions`: commit p50, ms | 417, 467, 415 | 517, 417, 415 |
 
-The last pair, which the host left alone, shows no cost. In the worst run the bench reported [one skip](../bugs/bench-skip-when-starved.md).
+The last pair, which the host left alone, shows no cost. In the worst run the bench reported [one skip](../bugs/bench-skip-when-starved.md), most likely by its own retention of 10 s.
 
 Off the main path, franz-go 1.18.1 with a new `client.id` every 0.2 s had its first ack after a median of 1.8 s, and before after 0.2.
 
