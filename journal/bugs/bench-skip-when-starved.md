@@ -22,4 +22,4 @@ We first suspected fetch sessions, or a commit of events that the bench had not 
 **What is not shown.** No run in which the nodes stalled too had a skip, so the first run's own conditions were not reproduced. It fits if its nodes ran on for 10 s while one member did not.
 To rule expiry out on such a host, give `--set topic_config.retention.ms=3600000`.
 
-**A flaw in the report, which is not mended.** Its line "expired" also counts each partition that a member takes up at a start above 0, whether or not anything was skipped. It said "970 of the 124 wrong answers". The count of wrong answers is right.
+**A flaw in the report.** Its line "expired" also counts each partition that a member takes up at a start above 0, whether or not anything was skipped. It said "970 of the 124 wrong answers". The count of wrong answers is right, and the line now says what it counts. No test checks that wording.

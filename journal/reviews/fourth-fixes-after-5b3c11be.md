@@ -36,7 +36,9 @@ Off the main path, franz-go 1.18.1 with a new `client.id` every 0.2 s had its fi
 
 - kafka-python's `abort_transaction` hung once with no kill. Its known hangs at kills numbered 36 with the roll call and 27 on e62eb0f3, in eight pairs of runs.
 - Java got one abortable OutOfOrderSequence under pauses.
-- Under random faults with short outages, retention was once 70 s late.
+- With short faults of the store among those of nodes, retention was 67 and 71 s late in two runs, and 40 s with the nodes' alone. Once a partition expired nothing for 21 s after all nodes had restarted.
+- `driftlog status` did not end in 60 s with 763 groups of 512 partitions, on busy cores. Earlier builds do the same.
+- Two checks went with the refusal of memory and were not replaced in virtual time: a running node past four shares of the catalog, and a small node's start after groups are deleted.
 - For 15 minutes after a node joins, each answer to librdkafka's listing may hold many more groups. Nobody tried many of those at once on a small node.
 - Of [the earlier leads](third-fixes-after-5b3c11be.md#leads-that-have-no-test-yet), these are neither fixed nor listed: two franz-go members that held one partition for 50 ms (not seen again in 9,704 assignments), librdkafka's hang of 20 s,
   snappy events of 15 MB that nearly fill a node of 256 MiB, and one early PRODUCER_FENCED among mixed builds.

@@ -54,7 +54,7 @@ type WrongAnswers struct {
 	ByKind map[WrongKind]OfAKind `json:"by_kind,omitempty"`
 	// UncheckedBlocks counts those that a merge could compare with the acks only by their counts: see [auditTallies].
 	UncheckedBlocks int64 `json:"unchecked_blocks,omitempty"`
-	// Expired counts the skips that ended at a partition's first offset, as those do that retention causes.
+	// Expired counts the reads that began at a partition's first offset, past any that their member had read. Each skip that retention causes is one.
 	Expired int64 `json:"expired,omitempty"`
 }
 

@@ -279,7 +279,7 @@ func (r *Report) Write(w io.Writer, asJSON bool) error {
 		row("error", "%d x %s", r.ClientErrors[message], message)
 	}
 	if r.Wrong.Expired > 0 {
-		row("expired", "%d of the %d wrong answers are skips to a partition's first offset: readers fell behind retention", r.Wrong.Expired, r.Wrong.Count)
+		row("expired", "%d times a member went on at a partition's first offset after earlier events had expired: skips may be of readers that fell behind retention", r.Wrong.Expired)
 	}
 	if r.Wrong.UncheckedBlocks > 0 {
 		row("unchecked", "%d blocks of offsets hold failed appends that could not be found, and were compared with the acks only by their counts", r.Wrong.UncheckedBlocks)
