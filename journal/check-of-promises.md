@@ -659,3 +659,35 @@ By the code, a pack that the store holds up can be stamped 35 s late, and [the g
 ### A member that is cut from its owner
 
 It refused appends after 1.2 s, as promised, and stayed in every node's Metadata until 2.9 s, in three cuts of three (56). Producers with short timeouts waited 3.2 s for an ack. The cause was not traced.
+
+## At 6b24c9a1
+
+This is the check after the last fixes. The list gained promises 192 to 228, from a reading of the documents at 5b3c11be. Of all 228, 71 are broken, 126 kept and 31 not checked.
+Most are broken by open bugs. No promise was dropped or gained a condition. Each run was made once, beside other work, at load averages of up to 84 on 32 cores.
+
+| run | faults | events | what failed |
+|---|--:|--:|---|
+| three `mixed`, of 240 s, on six cores together | 158 | 199,438 | No rule of the checker's. A few transactions of franz-go failed as nodes died (94), and classic groups joined anew (34). |
+| three `timed`, on four cores with the next | 34 | 237,039 | 56 and 88 |
+| an owner is cut off after a slow store | 3 | 4,322 | nothing |
+
+None lost, repeated or reordered an event, or tore a transaction. The raw readers used Fetch v12 here, and v11 before: nodes now take a nameless v11 reader for KafkaJS, and give it markers in place of some aborted batches.
+
+- **88:** while clients could not reach one node for 12 s, a classic franz-go group read 12.7 s late. That is probably `late-delivery`, and was not traced.
+- **56:** a member that was cut from its owner stayed in the maps for 3.0 s (`named-while-apart`). In the other such cut the member was still named after 9.7 s, but appends did not stall, so the rig had probably picked the wrong owner. Commits through one node were refused throughout that cut.
+- **196 is kept again.** 8e8edc90 fixed [the reads of a cut-off owner](#deleted-events-after-a-slow-store), and it served no deleted event in three rounds.
+- **50 is kept, by its condition.** The checker reported 12 answers that were up to 68 s late. All came within 1.8 s of the end of a 27 s outage, in which lanes had lost their owners. Otherwise the worst was 50 s. [The earlier cause is fixed](bugs/retention-after-a-grace.md).
+- With one fault at a time, every probe read its event within 0.9 s. With short timeouts, the longest ack took 0.52 s on SIGTERM, 1.22 s on SIGKILL, 2.29 s on a pause and 1.64 s on a cut from the store.
+
+**The project's tests.** 231 ran and passed: those that the list or an open bug names, but for `test/clients` and `test/apps`. They showed 86 of the 123 open bugs. The other 37 count as the list describes them.
+`make chaos`, its variants, `make sim`, `make scale`, `make failover` and `make test-upgrade` were not part of this check.
+
+**Trials.** 285 had ended when this was written, controls included: 266 passed, **6 failed** and 13 were void, since they never reached the state that they are about.
+Four failures are of `late-batch` with `acks=0`, one is `dead-member-under-pauses`, and one is `timed-out-and-fenced`. The void ones count for no verdict. They include those of a hasty librdkafka's order, of lost segments, and of members that half work.
+
+**Workloads,** with the seed 77401, on nine or ten cores where they are sized for sixteen. 2 of the eight had ended when this was written, and the list cites no other.
+
+```
+PASS churn broken=[] safe=true events=499097 ack_p99_ms=14172.2 probes_late=0/29179 live_over_2s=3.632% live_max_ms=20616.6 rss_mib=299
+PASS single-faults broken=[] safe=true events=754698 ack_p99_ms=1100.8 probes_late=0/30343 live_over_2s=0% live_max_ms=1175 rss_mib=464
+```
