@@ -304,3 +304,5 @@ T transactions, H a hang, S security, M memory, P a promise of time, and C a tes
 | [named-while-apart](named-while-apart.md) | A member that has lost its owner stays in the maps (open) |
 | [planned-refusals-in-a-row](planned-refusals-in-a-row.md) | The simulator took the refusals behind a justified one for needless |
 | [next-batch-committed](next-batch-committed.md) | A commit that was given up took in the next transaction's first batch (open) |
+| [capped-franz-go](capped-franz-go.md) | A capped franz-go 1.20.7 committed nothing, and reported success (narrowed) |
+| [static-member-fenced](static-member-fenced.md) | A static librdkafka member was fenced though nobody had its instance id |

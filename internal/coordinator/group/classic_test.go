@@ -236,6 +236,14 @@ func TestAStaticMemberRestartsUnnoticedAndFencesItsFormerSelf(t *testing.T) {
 	wantRefusal(r, r.commit(follower, payments(0), 1), kerr.FencedInstanceID)
 }
 
+// librdkafka forgets its member id when its session times out, and may send one more heartbeat. To be fenced is fatal to it.
+func TestAStaticMemberThatHasForgottenItsIDIsNotFenced(t *testing.T) {
+	r := newRig(t)
+	_, follower := r.stablePair("a", "b")
+	wantRefusal(r, r.heartbeat(Identity{Instance: follower.Instance, Generation: follower.Generation}), kerr.UnknownMemberID)
+	answer(r, r.join(Identity{Instance: follower.Instance}))
+}
+
 func TestAStaticLeaderThatRestartsDoesNotAssignAgain(t *testing.T) {
 	r := newRig(t)
 	leader, _ := r.stablePair("a", "b")

@@ -40,6 +40,8 @@ func (r roster[Member]) empty() bool { return len(r.members) == 0 }
 func (r roster[Member]) member(from Identity) (*Member, error) {
 	id, static := r.instances[from.Instance]
 	switch {
+	case from.Member == "": // it has given up its session, and nobody has taken its place
+		return nil, kerr.UnknownMemberID
 	case static && id != from.Member:
 		return nil, kerr.FencedInstanceID
 	case r.members[from.Member] == nil, from.Instance != "" && !static:

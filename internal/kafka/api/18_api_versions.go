@@ -9,7 +9,11 @@ import (
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"driftlog/internal/format"
+	"driftlog/internal/kafka/compat"
 )
+
+// ownEpochsGreeting is the least version of ApiVersions in a release of Kafka that has KIP-890.
+const ownEpochsGreeting = 4
 
 func (s *Server) apiVersions(c *call, req *kmsg.ApiVersionsRequest) {
 	resp := kmsg.NewPtrApiVersionsResponse()
@@ -29,6 +33,9 @@ func (s *Server) apiVersions(c *call, req *kmsg.ApiVersionsRequest) {
 	resp.ApiKeys = s.apiKeys
 	if s.config.WriteVersion != nil {
 		tellVersions(resp, s.config.WriteVersion())
+		if req.Version >= ownEpochsGreeting || !c.request().Gets(compat.NoFeatureIfCapped) {
+			tellOwnEpochs(resp)
+		}
 	}
 	c.reply(resp)
 }
@@ -48,8 +55,10 @@ func tellVersions(resp *kmsg.ApiVersionsResponse, write format.Version) {
 	resp.SupportedFeatures = []kmsg.ApiVersionsResponseSupportedFeature{{Name: format.KafkaFeature, MinVersion: int16(format.OldestServed), MaxVersion: int16(format.Newest)}}
 	resp.FinalizedFeatures = []kmsg.ApiVersionsResponseFinalizedFeature{{Name: format.KafkaFeature, MinVersionLevel: int16(write), MaxVersionLevel: int16(write)}}
 	resp.FinalizedFeaturesEpoch = int64(write)
+}
 
-	// Clients that see this give each transaction an epoch of its own (KIP-890).
+// tellOwnEpochs makes clients give each transaction an epoch of its own (KIP-890).
+func tellOwnEpochs(resp *kmsg.ApiVersionsResponse) {
 	const feature, level = "transaction.version", 2
 	resp.SupportedFeatures = append(resp.SupportedFeatures, kmsg.ApiVersionsResponseSupportedFeature{Name: feature, MinVersion: level, MaxVersion: level})
 	resp.FinalizedFeatures = append(resp.FinalizedFeatures, kmsg.ApiVersionsResponseFinalizedFeature{Name: feature, MinVersionLevel: level, MaxVersionLevel: level})

@@ -57,6 +57,7 @@ const (
 	RefusalLast
 	StartBeforeMarkers
 	OffsetsInPlace
+	NoFeatureIfCapped
 
 	// unknownFranzGo has no row. It marks a franz-go that gives no version, for [Traits.ForOldFranzGo].
 	unknownFranzGo
@@ -278,6 +279,12 @@ var table = []workaround{
 		problem: "A group whose commit is at a transaction's marker that has been deleted goes to the end, and skips what has come since.",
 		remedy:  "The earliest offset that it is told of is before any such markers.",
 		code:    "kafka/api/02_list_offsets.go", journal: "bugs/commit-at-a-deleted-marker.md",
+	},
+	{
+		name: "no-feature-if-capped", member: NoFeatureIfCapped, affects: []releases{franzGo.all()},
+		problem: "Release 1.20.7 takes up KIP-890 though its versions are capped below that. It then adds no partition, and reports a commit that it has not sent.",
+		remedy:  "If it greets a node as Kafka 3.8 or an earlier one would, it is not told of `transaction.version`.",
+		code:    "kafka/api/18_api_versions.go", journal: "bugs/capped-franz-go.md",
 	},
 	{
 		name: "offsets-in-place", member: OffsetsInPlace, affects: []releases{franzGo.all()},

@@ -20,7 +20,7 @@ func TestClientsAreKnownByTheirNamesAndVersions(t *testing.T) {
 	const (
 		anyJava       = NoRacks | Nudge | NudgeProducer | OwnersForWriters | LateRetries | NoFence | NumberedByRequest | Hush | LargerFetches | OpenEnds | EarlyHangUp | ListBootstrap | AbortsByItself | DeletedTopicCommits | ListedOnce | NoNullNames | RepeatDescribe
 		anyLibrdkafka = NoPositionEpochs | SlowRevocation | RepeatOffsetFetch | NoRacks | Nudge | NudgeProducer | OwnersForWriters | Aliases | HintsOnAcks | NoFence | NumberedByTime | EarlyRefusals | LargerFetches | OpenEnds | EarlyHangUp | NoImpliedAcks | AbortsByItself | HeldMarkers | PairedWatermarks
-		anyFranzGo    = Nudge | NudgeOnDeparture | NudgeProducer | Aliases | AwaitNews | NoFence | NumberedByTime | LargerFetches | OpenEnds | SteadyRetries | OffsetsInPlace
+		anyFranzGo    = Nudge | NudgeOnDeparture | NudgeProducer | Aliases | AwaitNews | NoFence | NumberedByTime | LargerFetches | OpenEnds | SteadyRetries | OffsetsInPlace | NoFeatureIfCapped
 	)
 	for client, want := range map[introduction]Set{
 		{"apache-kafka-java", "4.4.0"}:                      anyJava | Rebootstrap | CloseSeed | StayAtDeputy,
