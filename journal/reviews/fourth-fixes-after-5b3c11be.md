@@ -12,7 +12,8 @@ All were made by models that had written none of the code, on real processes. Th
 
 Three more tests tried the fixes.
 
-- **The roll call that fixed `live-copy` was taken out.** A reading showed that a commit which waits for it could take in part of the next transaction. The full CI had passed with it.
+- **The roll call that fixed `live-copy` was taken out.** A commit which waits for it could take in part of the next transaction: 21 of 48 were torn with it, and none without. The full CI had passed with it.
+- The test of transactions also found three older bugs: `capped-franz-go`, `next-batch-committed` and a fenced static member. The mends of the first and the last came after the last check, and have had only their finders' scripts and CI.
 - After the refusal of memory was undone, small nodes refused every member and transaction. That was mended.
 - KafkaJS's remedy changed other readers' replies too, and was narrowed. No tester ran that change for its own sake, nor the last mend of DescribeLogDirs.
 - The changed tests were found as strict, or looser for a good reason. Two excuses of the fault runs are wider, and were narrowed again as the readers asked: `librdkafka-backs-off` is new, and `abort-after-a-lost-add` now takes one Add that was put off.
@@ -35,6 +36,7 @@ Off the main path, franz-go 1.18.1 with a new `client.id` every 0.2 s had its fi
 ## Leads that have no test
 
 - kafka-python's `abort_transaction` hung once with no kill. Its known hangs at kills numbered 36 with the roll call and 27 on e62eb0f3, in eight pairs of runs.
+- librdkafka was fenced once beside 5b3c11be, perhaps by its timeout. By reading, a coordinator of e62eb0f3 dooms aiokafka's empty first transaction after a denial.
 - Java got one abortable OutOfOrderSequence under pauses.
 - With short faults of the store among those of nodes, retention was 67 and 71 s late in two runs, and 40 s with the nodes' alone. Once a partition expired nothing for 21 s after all nodes had restarted.
 - `driftlog status` did not end in 60 s with 763 groups of 512 partitions, on busy cores. Earlier builds do the same.

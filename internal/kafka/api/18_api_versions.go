@@ -9,11 +9,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"driftlog/internal/format"
-	"driftlog/internal/kafka/compat"
 )
-
-// ownEpochsGreeting is the least version of ApiVersions in a release of Kafka that has KIP-890.
-const ownEpochsGreeting = 4
 
 func (s *Server) apiVersions(c *call, req *kmsg.ApiVersionsRequest) {
 	resp := kmsg.NewPtrApiVersionsResponse()
@@ -33,7 +29,7 @@ func (s *Server) apiVersions(c *call, req *kmsg.ApiVersionsRequest) {
 	resp.ApiKeys = s.apiKeys
 	if s.config.WriteVersion != nil {
 		tellVersions(resp, s.config.WriteVersion())
-		if req.Version >= ownEpochsGreeting || !c.request().Gets(compat.NoFeatureIfCapped) {
+		if c.request().MayHaveOwnEpochs(req.Version) {
 			tellOwnEpochs(resp)
 		}
 	}

@@ -284,7 +284,7 @@ var table = []workaround{
 		name: "no-feature-if-capped", member: NoFeatureIfCapped, affects: []releases{franzGo.all()},
 		problem: "Release 1.20.7 takes up KIP-890 though its versions are capped below that. It then adds no partition, and reports a commit that it has not sent.",
 		remedy:  "If it greets a node as Kafka 3.8 or an earlier one would, it is not told of `transaction.version`.",
-		code:    "kafka/api/18_api_versions.go", journal: "bugs/capped-franz-go.md",
+		code:    "kafka/compat/transactions.go", journal: "bugs/capped-franz-go.md",
 	},
 	{
 		name: "offsets-in-place", member: OffsetsInPlace, affects: []releases{franzGo.all()},

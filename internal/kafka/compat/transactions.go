@@ -101,3 +101,9 @@ func (c *Conn) BeginWaking(now instant) { c.wokenUntil().Store(int64(now + Wakin
 
 // IsBeingWoken reports whether a silent new connection may be such a producer's.
 func (c *Conn) IsBeingWoken(now instant) bool { return now < instant(c.wokenUntil().Load()) }
+
+// MayHaveOwnEpochs is false for a franz-go whose version of ApiVersions shows that it is capped below KIP-890.
+func (r Request) MayHaveOwnEpochs(greetingVersion int16) bool {
+	const versionOfKafka4 = 4
+	return greetingVersion >= versionOfKafka4 || !r.Gets(NoFeatureIfCapped)
+}
