@@ -663,7 +663,8 @@ It refused appends after 1.2 s, as promised, and stayed in every node's Metadata
 ## At 6b24c9a1
 
 This is the check after the last fixes. The list gained promises 192 to 228, from a reading of the documents at 5b3c11be. Of all 228, 71 are broken, 126 kept and 31 not checked.
-Most are broken by open bugs. No promise was dropped or gained a condition. Each run was made once, beside other work, at load averages of up to 84 on 32 cores.
+Most are broken by open bugs. Two fixes to the product came after it, [for a capped franz-go](bugs/capped-franz-go.md) and [for a static member](bugs/static-member-fenced.md), and no run here has them.
+No promise was dropped or gained a condition. Each run was made once, beside other work, at load averages of up to 84 on 32 cores.
 
 | run | faults | events | what failed |
 |---|--:|--:|---|
@@ -679,15 +680,17 @@ None lost, repeated or reordered an event, or tore a transaction. The raw reader
 - **50 is kept, by its condition.** The checker reported 12 answers that were up to 68 s late. All came within 1.8 s of the end of a 27 s outage, in which lanes had lost their owners. Otherwise the worst was 50 s. [The earlier cause is fixed](bugs/retention-after-a-grace.md).
 - With one fault at a time, every probe read its event within 0.9 s. With short timeouts, the longest ack took 0.52 s on SIGTERM, 1.22 s on SIGKILL, 2.29 s on a pause and 1.64 s on a cut from the store.
 
-**The project's tests.** 231 ran and passed: those that the list or an open bug names, but for `test/clients` and `test/apps`. They showed 86 of the 123 open bugs. The other 37 count as the list describes them.
+**The project's tests.** 231 ran and passed: those that the list or an open bug names, but for `test/clients` and `test/apps`. They showed 86 of the 123 open bugs. The other 37 count as the list describes them, and so do `capped-franz-go` and `next-batch-committed`, which were listed just after that commit.
 `make chaos`, its variants, `make sim`, `make scale`, `make failover` and `make test-upgrade` were not part of this check.
 
-**Trials.** 285 had ended when this was written, controls included: 266 passed, **6 failed** and 13 were void, since they never reached the state that they are about.
+**Trials.** All 287 ran once, controls included: 268 passed, **6 failed** and 13 were void, since they never reached the state that they are about (three of those are reported as failures of their set-up).
 Four failures are of `late-batch` with `acks=0`, one is `dead-member-under-pauses`, and one is `timed-out-and-fenced`. The void ones count for no verdict. They include those of a hasty librdkafka's order, of lost segments, and of members that half work.
 
-**Workloads,** with the seed 77401, on nine or ten cores where they are sized for sixteen. 2 of the eight had ended when this was written, and the list cites no other.
+**Workloads,** with the seed 77401, on nine or ten cores where they are sized for sixteen. 4 of the eight had ended when this was written, and the list cites no other. In `churn`, 3.6% of live groups' events were over 2 s late, by up to 21 s (88).
 
 ```
+PASS bad-store broken=[] safe=true events=352033 ack_p99_ms=inf probes_late=0/10739 live_over_2s=0% live_max_ms=487.3 rss_mib=218
 PASS churn broken=[] safe=true events=499097 ack_p99_ms=14172.2 probes_late=0/29179 live_over_2s=3.632% live_max_ms=20616.6 rss_mib=299
+PASS freeze broken=[] safe=true events=589132 ack_p99_ms=9707.5 probes_late=0/29061 live_over_2s=0% live_max_ms=319.8 rss_mib=218
 PASS single-faults broken=[] safe=true events=754698 ack_p99_ms=1100.8 probes_late=0/30343 live_over_2s=0% live_max_ms=1175 rss_mib=464
 ```
