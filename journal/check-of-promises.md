@@ -686,11 +686,19 @@ None lost, repeated or reordered an event, or tore a transaction. The raw reader
 **Trials.** All 287 ran once, controls included: 268 passed, **6 failed** and 13 were void, since they never reached the state that they are about (three of those are reported as failures of their set-up).
 Four failures are of `late-batch` with `acks=0`, one is `dead-member-under-pauses`, and one is `timed-out-and-fenced`. The void ones count for no verdict. They include those of a hasty librdkafka's order, of lost segments, and of members that half work.
 
-**Workloads,** with the seed 77401, on nine or ten cores where they are sized for sixteen. 4 of the eight had ended when this was written, and the list cites no other. In `churn`, 3.6% of live groups' events were over 2 s late, by up to 21 s (88).
+**Workloads,** with the seed 77401, on nine or ten cores where they are sized for sixteen. All eight passed. The list cites the four that ended first. In `churn`, 3.6% of live groups' events were over 2 s late, by up to 21 s (88).
 
 ```
 PASS bad-store broken=[] safe=true events=352033 ack_p99_ms=inf probes_late=0/10739 live_over_2s=0% live_max_ms=487.3 rss_mib=218
+PASS catch-up broken=[] safe=true events=1566095 ack_p99_ms=244.5 probes_late=0/27141 live_over_2s=0% live_max_ms=69.4 rss_mib=449
 PASS churn broken=[] safe=true events=499097 ack_p99_ms=14172.2 probes_late=0/29179 live_over_2s=3.632% live_max_ms=20616.6 rss_mib=299
 PASS freeze broken=[] safe=true events=589132 ack_p99_ms=9707.5 probes_late=0/29061 live_over_2s=0% live_max_ms=319.8 rss_mib=218
+PASS no-retries broken=[] safe=true events=374629 ack_p99_ms=1853.4 probes_late=0/28819 live_over_2s=0% live_max_ms=1677 rss_mib=423
+PASS outage broken=[] safe=true events=1016691 ack_p99_ms=48824.3 probes_late=0/12961 live_over_2s=0% live_max_ms=1914.4 rss_mib=226
+PASS owners-in-a-row broken=[] safe=true events=60170 ack_p99_ms=5283.8 probes_late=0/15398 live_over_2s=0.662% live_max_ms=4651.5 rss_mib=133
 PASS single-faults broken=[] safe=true events=754698 ack_p99_ms=1100.8 probes_late=0/30343 live_over_2s=0% live_max_ms=1175 rss_mib=464
 ```
+
+Two more workloads ran with that seed on 6ac267ad, which has the last two mends, on eight cores. `checkout` passed, with an ack p99 of 335 ms.
+**`client-cuts` broke promise 11:** 252 of 14,214 probes were late, all when one node was cut off a second time, 5 s after its first cut had ended. e62eb0f3 failed at the same cut, with 110.
+We take that for `named-while-cut`, and did not trace it. One run of each does not show whether the roll call's new hash has made it worse.

@@ -7,5 +7,5 @@ A coordinator takes a batch with no Add in an epoch that has had no outcome.
 
 **Fix.** A franz-go whose ApiVersions is below v4 is not told of the feature, and so uses the older protocol. `TestAFranzGoThatIsCappedBelowOwnEpochsIsNotToldOfThem` fails without that, and the case that found it now commits in 12 of 12.
 
-**What is left.** A cap at Kafka 3.9 has the greeting of 4.0, and a client with another software name is not recognised. We infer both from the cause, and did not run them.
+**What is left.** A cap at Kafka 3.9 has the greeting of 4.0, and a client with another software name is not recognised. Releases 1.19.0 and 1.19.1 do not read the feature, and a cap on Produce alone does not show in the greeting. An independent test of the fix showed all four.
 To refuse every batch of the older protocol that had no Add, as Kafka does, would cover them. That changes the coordinator, and is left to try. `TestAFirstTransactionsBatchOfTheOldProtocolIsRefusedWithoutAnAdd` is expected to fail.
