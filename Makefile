@@ -10,13 +10,15 @@ TAGS := $(shell scripts/build-tags)
 FUZZTIME ?= 15s
 
 # Unlike getconf, nproc heeds taskset, by which .ci/run gives each target cores of its own.
-CORES := $(shell nproc 2>/dev/null || getconf _NPROCESSORS_ONLN)
+CORES ?= $(shell nproc 2>/dev/null || getconf _NPROCESSORS_ONLN)
 
 # Tests that each start a cluster spend most of their time waiting, so even two cores can take a few.
 CLUSTERS_AT_ONCE ?= $(shell echo $$((2 + $(CORES))))
 
 # Go calls a whole package hung after so many minutes. Below twelve cores fewer tests run at once, so the minutes are stretched.
-timeout = -timeout $(shell echo $$(($(CORES) < 12 ? $(1) * 12 / $(CORES) : $(1))))m
+# So they are by PATIENCE, for a target that gets only the processor time that others leave.
+PATIENCE ?= 1
+timeout = -timeout $(shell echo $$(($(PATIENCE) * ($(CORES) < 12 ? $(1) * 12 / $(CORES) : $(1)))))m
 
 .DEFAULT_GOAL := help
 
@@ -28,6 +30,10 @@ help: ## List the targets
 build: ## Build ./driftlog, one static binary
 	CGO_ENABLED=0 go build -o driftlog ./cmd/driftlog
 
+.PHONY: install
+install: ## Install driftlog in GOBIN, which is ~/go/bin by default
+	CGO_ENABLED=0 go install -trimpath ./cmd/driftlog
+
 .PHONY: build-chaos
 build-chaos: build ## Build ./driftlog-chaos too, the fault rig, which tests the ./driftlog beside it
 	CGO_ENABLED=0 go build -o driftlog-chaos ./test/chaos/driftlog-chaos
@@ -36,8 +42,11 @@ build-chaos: build ## Build ./driftlog-chaos too, the fault rig, which tests the
 E2E := ./test/e2e ./examples/ledger
 UNITS = $(filter-out $(E2E:./%=driftlog/%),$(shell go list ./...))
 
-# RUNS repeats the tests in virtual time, no two runs of which are alike.
+# RUNS repeats the tests in virtual time, each time with the next seed. RUN chooses tests, and is taken as it is written.
 RUNS ?= 1
+RUN ?= .
+SEED ?= 1
+VIRTUAL_TEST = $(if $(filter none,$(SEED)),go test ./test/virtual,overlay=$$(go run ./test/virtual/seeded) && go test "$$overlay" ./test/virtual -seed $(SEED)) -tags synctests
 
 .PHONY: test
 test: test-units test-virtual ## Run the tests of each package, and of whole clusters in virtual time (needs only Go)
@@ -48,18 +57,25 @@ race: race-units race-virtual ## Run the same tests under the race detector (nee
 .PHONY: test-units
 test-units:
 	@go test $(call timeout,10) $(UNITS)
+	go test -tags portable ./internal/door/relay
 
 .PHONY: race-units
 race-units:
 	@go test -race $$(scripts/race-flags) $(call timeout,10) $(UNITS)
 
 .PHONY: test-virtual
-test-virtual: ## Run only the clusters in virtual time, RUNS (1) times
-	go test -tags synctests -count $(RUNS) $(call timeout,10 * $(RUNS)) ./test/virtual
+test-virtual: ## Run only the clusters in virtual time, with RUNS (1) seeds from SEED (1) on; SEED=none leaves Go's runtime as it is
+	$(VIRTUAL_TEST) -run '$(value RUN)' -count $(RUNS) $(call timeout,10 * $(RUNS)) $(TEST_FLAGS)
 
+.PHONY: virtual-seeds
+virtual-seeds: SEEDS = 1000
+virtual-seeds: ## Draw SEEDS (1000) clusters with a door and their faults, from SEED on, and judge times too
+	$(VIRTUAL_TEST) -run Drawn -count 1 -timeout 12h -seeds $(SEEDS)
+
+# This one has no seed, so that goroutines are also preempted, as they are in production.
 .PHONY: race-virtual
 race-virtual:
-	go test -race $$(scripts/race-flags synctests) -count $(RUNS) $(call timeout,10 * $(RUNS)) ./test/virtual
+	go test -race $$(scripts/race-flags synctests) -count $(RUNS) $(call timeout,15 * $(RUNS)) ./test/virtual
 
 .PHONY: test-e2e
 test-e2e: ## Run the tests of real processes (needs only Go)
@@ -73,11 +89,26 @@ race-e2e: ## Run the same tests under the race detector (needs a C compiler)
 BASE ?= $(shell git merge-base HEAD '@{upstream}' 2>/dev/null || git merge-base HEAD main 2>/dev/null || echo HEAD)
 SIDE_BY_SIDE = --no-print-directory --keep-going --jobs $$((1 + $(CORES) / 8))
 
-# Some unit tests use real sockets and timers, so they end before the targets start that use every core.
+# Some unit tests use real sockets and timers, so the other targets get only the cores that those leave. Their last
+# minutes are a few long packages, which leave nearly all. Side by side, each target would compile the same packages again.
 .PHONY: quick
 quick: ## Check a change in about five minutes on 32 cores (needs a C compiler, spin and shellcheck)
-	@$(MAKE) $(SIDE_BY_SIDE) race-units test-units
-	@$(MAKE) $(SIDE_BY_SIDE) mutants SINCE=$(BASE) spec check race-virtual sim SEEDS=1000 test-zombies test-virtual
+	@$(MAKE) --no-print-directory --jobs 2 compile compile-race
+	@$(MAKE) --no-print-directory --keep-going --jobs $$(($(CORES) < 8 ? 1 : 3)) race-units test-units quick-untimed
+
+.PHONY: compile compile-race quick-untimed
+compile:
+	@go build ./...
+
+compile-race:
+	@go build -race $$(scripts/race-flags) ./internal/node
+
+quick-untimed:
+	@nice -n 19 $(MAKE) $(SIDE_BY_SIDE) mutants SINCE=$(BASE) race-virtual sim SEEDS=1000 spec check test-zombies test-virtual
+
+.PHONY: docs
+docs: ## Rewrite the reference pages that are generated from the code
+	REWRITE_DOCS=1 go test -count=1 -run 'PageIsCurrent$$' ./cmd/driftlog ./internal/catalog ./internal/kafka/api ./internal/kafka/compat ./test/docs ./test/known
 
 .PHONY: check
 check: ## Check formatting, vet, staticcheck, shellcheck and that go.mod is tidy (needs shellcheck)
@@ -118,7 +149,7 @@ $(KAFKA_LIBS): test/benchmark/kafka/pom.xml
 	mv $@.partial $@
 
 .PHONY: scale
-scale: build ## Measure growing, shrinking, many producers, connections and nodes, or only SCENARIO (docs/scenarios.md)
+scale: build ## Measure growing, shrinking, many producers, connections and nodes, or only SCENARIO (docs/benchmarks.md)
 	@go run ./test/scale --old-binary $(FIRST_DRIFTLOG) $(SCENARIO)
 
 .PHONY: soak
@@ -130,7 +161,6 @@ spec: ## Model-check the lane protocol, moves and transactions (needs spin and a
 	spec/run
 
 SEEDS ?= 10000
-SEED ?= 1
 SIM_TEST ?= Promises
 
 .PHONY: sim
@@ -174,20 +204,25 @@ HELM := $(CURDIR)/.cache/helm-$(HELM_VERSION)/helm
 $(HELM):
 	GOBIN=$(@D) go install $(HELM_PACKAGE)
 
+.PHONY: dist
+dist: $(HELM) ## Build a release in dist/: archives for Linux and macOS, the chart, and checksums
+	HELM=$(HELM) scripts/dist
+
 .PHONY: test-deploy
-test-deploy: $(HELM) ## Check deploy/ as far as can be without a container engine (needs promtool and docker-compose)
+test-deploy: dist ## Check the release's files, an install from git, and deploy/ as far as can be without a container engine (needs promtool, docker-compose and haproxy)
 	HELM=$(HELM) go test -tags deploy -count 1 -run Deployment ./test/e2e
 
 .PHONY: fixture
 fixture: ## Write test/e2e/testdata/format-N.zip anew; only for a format that was never released
 	go test -tags fixture -count 1 -run WriteFixture ./test/e2e
 
-# Release 0.1, which wrote format 1, and the oldest and the last build that this one runs beside.
+# Release 0.1, which wrote format 1, two builds of format 2 that this one refuses to run beside, and the oldest that it does run beside.
 FIRST_DRIFTLOG := $(CURDIR)/.cache/driftlog-e8c7b86ea78796fe534c4d537766fc15de413a96/driftlog
-OLD_DRIFTLOG := $(CURDIR)/.cache/driftlog-7108f58a962957fefc748871d53ceab82d951abc/driftlog
-LAST_DRIFTLOG := $(CURDIR)/.cache/driftlog-5b3c11bed619cfd13477e85ced06851b949a4a83/driftlog
+OUTDATED_DRIFTLOG := $(CURDIR)/.cache/driftlog-7108f58a962957fefc748871d53ceab82d951abc/driftlog
+UNVETTED_DRIFTLOG := $(CURDIR)/.cache/driftlog-5b3c11bed619cfd13477e85ced06851b949a4a83/driftlog
+OLD_DRIFTLOG := $(CURDIR)/.cache/driftlog-5d5728594d8dca4cc1584e27f202afa442f689c5/driftlog
 
-$(FIRST_DRIFTLOG) $(OLD_DRIFTLOG) $(LAST_DRIFTLOG): $(CURDIR)/.cache/driftlog-%/driftlog:
+$(FIRST_DRIFTLOG) $(OUTDATED_DRIFTLOG) $(UNVETTED_DRIFTLOG) $(OLD_DRIFTLOG): $(CURDIR)/.cache/driftlog-%/driftlog:
 	@git cat-file -e '$*^{commit}' 2>/dev/null || \
 		{ echo "commit $* is not in this clone, and the old build is made from it: try git fetch --unshallow"; exit 1; }
 	rm -rf $(@D) && mkdir -p $(@D)/source
@@ -198,9 +233,9 @@ $(FIRST_DRIFTLOG) $(OLD_DRIFTLOG) $(LAST_DRIFTLOG): $(CURDIR)/.cache/driftlog-%/
 scale: $(FIRST_DRIFTLOG)
 
 .PHONY: test-upgrade
-test-upgrade: $(FIRST_DRIFTLOG) $(OLD_DRIFTLOG) $(LAST_DRIFTLOG) ## Upgrade and roll back a cluster under load, and raise buckets of format 1 (needs git history)
-	FIRST_DRIFTLOG=$(FIRST_DRIFTLOG) OLD_DRIFTLOG=$(OLD_DRIFTLOG) go test -tags upgrade -count 1 -v -run TestUpgrade ./test/e2e
-	OLD_DRIFTLOG=$(LAST_DRIFTLOG) go test -tags upgrade -count 1 -v -run TestUpgrade -skip 'FirstFormat|SleptThroughIt' ./test/e2e
+test-upgrade: $(FIRST_DRIFTLOG) $(OUTDATED_DRIFTLOG) $(UNVETTED_DRIFTLOG) $(OLD_DRIFTLOG) ## Upgrade and roll back a cluster under load, and raise buckets of format 1 (needs git history)
+	FIRST_DRIFTLOG=$(FIRST_DRIFTLOG) OUTDATED_DRIFTLOG=$(OUTDATED_DRIFTLOG) UNVETTED_DRIFTLOG=$(UNVETTED_DRIFTLOG) OLD_DRIFTLOG=$(OLD_DRIFTLOG) \
+		go test -tags upgrade -count 1 -v -run TestUpgrade ./test/e2e
 
 .PHONY: test-zombies
 test-zombies: ## Pause an owner at every step of packing, cleaning, retention and collection
@@ -217,9 +252,46 @@ $(VERSITYGW):
 test-versitygw: $(VERSITYGW) ## Run the tests named for versitygw, an S3 server that we did not write
 	VERSITYGW=$(VERSITYGW) go test -tags versitygw -count=1 -run Versitygw ./internal/store/driver/ ./test/...
 
-.PHONY: download-tools
-download-tools: ## Download the sources of helm, versitygw and staticcheck, and build nothing
-	for tool in $(HELM_PACKAGE) $(VERSITYGW_PACKAGE) $(STATICCHECK); do go install -n $$tool >/dev/null 2>&1 || exit; done
+FAKE_GCS_VERSION := v1.56.1
+FAKE_GCS_PACKAGE := github.com/fsouza/fake-gcs-server@$(FAKE_GCS_VERSION)
+FAKE_GCS := $(CURDIR)/.cache/fake-gcs-server-$(FAKE_GCS_VERSION)/fake-gcs-server
+
+$(FAKE_GCS):
+	GOBIN=$(@D) go install $(FAKE_GCS_PACKAGE)
+
+# Azurite needs a newer Node.js than Debian has.
+MINIO_VERSION := 2025.01.20.14.49.07
+NODE_VERSION := 22.22.3
+CONDA := $(CURDIR)/.cache/minio-$(MINIO_VERSION)-node-$(NODE_VERSION)
+
+$(CONDA)/installed:
+	rm -rf $(@D)
+	micromamba create --quiet --yes --prefix $(@D) --channel conda-forge minio-server=$(MINIO_VERSION) nodejs=$(NODE_VERSION)
+	touch $@
+
+AZURITE := $(CURDIR)/.cache/azurite
+
+$(AZURITE)/installed: $(CONDA)/installed test/emulators/azurite/package-lock.json
+	mkdir -p $(@D) && cp test/emulators/azurite/package*.json $(@D)
+	cd $(@D) && PATH="$(CONDA)/bin:$$PATH" npm ci --prefer-offline --ignore-scripts --no-audit --no-fund --loglevel error
+	touch $@
+
+.PHONY: emulators
+emulators: $(FAKE_GCS) $(AZURITE)/installed
+
+.PHONY: test-clouds
+test-clouds: ## Run the stores' conformance, every command, and a cluster through faults on Azurite, fake-gcs-server and MinIO (needs micromamba)
+	@$(MAKE) --no-print-directory --silent --jobs 2 emulators
+	EMULATOR_NODE=$(CONDA)/bin/node EMULATOR_MINIO=$(CONDA)/bin/minio EMULATOR_AZURITE=$(AZURITE) EMULATOR_FAKE_GCS=$(FAKE_GCS) \
+		go test -tags clouds -count $(RUNS) -p 1 $(call timeout,10) -run Emulator ./internal/store/driver ./test/e2e
+
+# Nothing here fails this target: whichever needs the thing tries again, and says what is wrong.
+.PHONY: ahead
+ahead: ## Fetch and compile what the tests of real time need, and run none of them
+	-go test -exec true -count 1 ./...
+	-go test -exec true -count 1 -race $$(scripts/race-flags) ./...
+	-$(MAKE) --no-print-directory --keep-going emulators $(VERSITYGW) $(FIRST_DRIFTLOG) $(OUTDATED_DRIFTLOG) $(UNVETTED_DRIFTLOG) $(OLD_DRIFTLOG) dist
+	-git grep -l '^func Fuzz' -- '*_test.go' | xargs dirname | sort -u | xargs -I % go test -c -fuzz . -o /dev/null ./%
 
 .PHONY: bench-store
 bench-store: ## Measure the store client: CPU, outages, twins and priorities (about 15 minutes)
@@ -238,9 +310,9 @@ chaos: build-chaos ## Break a cluster for a quarter of an hour and check every p
 	./driftlog-chaos --seed $(CHAOS_SEED) --dir .cache/chaos $(CHAOS_FLAGS)
 
 .PHONY: chaos-fresh
-chaos-fresh: build-chaos ## The same with a seed drawn at random, which fails only on safety
+chaos-fresh: build-chaos ## The same with a seed drawn at random and merged batches, which fails only on safety
 	rm -rf .cache/chaos-fresh
-	./driftlog-chaos --safety-only --dir .cache/chaos-fresh $(CHAOS_FLAGS)
+	./driftlog-chaos --safety-only --compression zstd --dir .cache/chaos-fresh $(CHAOS_FLAGS)
 
 .PHONY: chaos-secure
 chaos-secure: build-chaos ## The same for two minutes, with TLS, SCRAM and ACLs
@@ -267,7 +339,16 @@ CHAOS_ALL_FEATURES_EPISODES := \
 chaos-all-features: build-chaos ## Five minutes with transactions, compaction, KIP-848 groups, DeleteRecords and TLS, which fail only on safety
 	rm -rf .cache/chaos-all-features
 	./driftlog-chaos --features transactions,compaction,deletion --secure --uncapped --safety-only --require-all-features \
-		--seed $(CHAOS_ALL_FEATURES_SEED) --rate 500 --duration 90s $(CHAOS_ALL_FEATURES_EPISODES) --dir .cache/chaos-all-features $(CHAOS_FLAGS)
+		--compression lz4 --seed $(CHAOS_ALL_FEATURES_SEED) --rate 500 --duration 90s $(CHAOS_ALL_FEATURES_EPISODES) --dir .cache/chaos-all-features $(CHAOS_FLAGS)
+
+# This seed too was chosen before the first run. The opening has every episode in which a door fails.
+CHAOS_DOORS_SEED ?= 3601
+
+.PHONY: chaos-doors
+chaos-doors: build-chaos ## The same with half of the clients behind two doors, which fail too
+	rm -rf .cache/chaos-doors
+	./driftlog-chaos --doors 2 --features transactions,compaction,deletion --secure --uncapped --safety-only --require-all-features \
+		--seed $(CHAOS_DOORS_SEED) --rate 300 --duration 45s $(CHAOS_ALL_FEATURES_EPISODES) --dir .cache/chaos-doors $(CHAOS_FLAGS)
 
 .PHONY: bench-archive
 bench-archive: ## Seek in 14 days of index, and replay packs (about 6 minutes and 10 GB)
@@ -277,9 +358,23 @@ bench-archive: ## Seek in 14 days of index, and replay packs (about 6 minutes an
 FAILOVER_FLAGS ?= --clients java,librdkafka --stock
 
 .PHONY: failover
-failover: build-chaos ## Measure how long appends stall when a node fails (docs/failover.md; about an hour)
+failover: build-chaos ## Measure how long appends stall when a node fails (test/chaos/README.md; about an hour)
 	./driftlog-chaos failover $(FAILOVER_FLAGS); first=$$?; \
 		./driftlog-chaos failover $(FAILOVER_FLAGS) --lane-load 0 && exit $$first
+
+.PHONY: failover-doors
+failover-doors: build-chaos ## Measure what failures cost stock clients of six libraries behind a door (test/chaos/README.md; about seven minutes)
+	./driftlog-chaos stock --within 2s; first=$$?; \
+		./driftlog-chaos stock --within 2s --partitions 5000 --members 0 --only replace-all,replace-all-in-silence && exit $$first
+
+KNOWN_DOORS := ./driftlog-chaos stock --within 10s --partitions 2 --producers 1
+
+.PHONY: known-doors
+known-doors: build-chaos ## Play the failures behind the known issues that a door ends, and fail on a wait of 10 s or a rebalance (about five minutes)
+	$(KNOWN_DOORS) --zones 2 --consumer client.rack=zone-0 --clients java-4.4.0,confluent-kafka,confluent-kafka-2.0.2,franz-go \
+		--victims coordinator --only freeze,client-cut,client-reset,kill-two,kill-after-a-freeze,marooned,replace-all-in-silence
+	$(KNOWN_DOORS) --members 0 --clients java-3.9.2,kafkajs,kafka-python,aiokafka --only replace-all-in-silence
+	$(KNOWN_DOORS) --members 0 --clients java-4.4.0,confluent-kafka,franz-go --only outage-with-a-freeze
 
 .PHONY: order
 order: ## Judge the order of every client without idempotence while a cluster grows (timed, so it needs an idle machine)

@@ -1,6 +1,6 @@
 # Checking the promises
 
-Someone who wrote none of the code checks [the list of promises](../docs/promises.md) from outside. This page keeps every run, the failed and void ones too. Add each later check below.
+Someone who wrote none of the code checks [the list of promises](../test/promises.md) from outside. This page keeps every run, the failed and void ones too. Add each later check below.
 
 ## At 4149cb2
 
@@ -537,7 +537,7 @@ These used a copy of the rig that logs what group members do. Other work took 11
 - In `outage`, two franz-go members were killed just as the store went away for 40 s. Their group resumed 14 s after the store was back, with events that were 55 s old.
   The librdkafka group lost its sessions in both outages, and resumed 15 s after each. That fits `forgotten-id`. It also lost 10 s to its killed members, and was still working off the backlog all that while.
 - In `churn`, a franz-go member was killed at 50 s. The others' joins were waiting for its session to end when their coordinator froze for 20 s, and they read again at 83 s. That breaks 49 (`dead-member-under-pauses`).
-  Earlier, two members lost their sessions while a node was frozen for longer than those, as [failover.md](../docs/failover.md#sessions-through-takeovers) warns.
+  Earlier, two members lost their sessions while a node was frozen for longer than those, as [failover.md](earlier-figures/failover.md#sessions-through-takeovers) warns.
 
 `late-delivery` now has those figures.
 

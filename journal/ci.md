@@ -72,7 +72,7 @@ The order was then searched again with those lengths.
 ## Mutants
 
 Mutants ran one at a time, and each built and ran all the unit tests of seven packages, of which two take 20 s on one core. The verdict needs only one test that fails.
-Now they run side by side, try the mutated package first and then the quickest, and stop at the first failure. The table in [testing.md](../docs/testing.md#can-the-tests-fail)
+Now they run side by side, try the mutated package first and then the quickest, and stop at the first failure. The table in [testing.md](../test/mutants/README.md#can-the-tests-fail)
 so names one test where it counted all. Seeds were not wasted: a run already ended at its first failure. Of 44 mutants' 3,800 seeds, three took 2,300, and those are the long ones.
 
 A later run, of 49 mutants, took 4,720 core-seconds. Over half of that went on *take a batch that was meant for an earlier leader epoch*, which lived until seed 8117.
@@ -108,6 +108,182 @@ At 94d958a, `chaos` and `chaos-fresh` both broke "nothing expires early" within 
 monotonic one just then. The checker times ages by the monotonic clock, so events that it took for 3.5 and 7.8 s old were past their 10 s.
 The machine stood still again 75 s later, and nodes of several clusters noted a pause 70 s after that. Four tests of `race-e2e` failed, and each spanned one of those pauses. None of the three was run again.
 
+It happened again at 372be1713. The wall clock stepped 11 s, and both runs broke "nothing expires early" at that moment. It stepped 77 s two minutes later, inside `TestADeadMembersPartitionsAreReadAgainWhileItsCoordinatorKeepsChanging`, which goes by its clients' wall clocks.
+
 ## `make quick` is over its five minutes
 
 On 32 cores, with no changed file and the tests' cache emptied, three runs of three had not ended after 330 s. Each had used about 5,200 core-seconds by then. The host was crowded in two of them. We did not find out what was still running.
+
+### Where the time went
+
+Nothing hung. `make race-units` alone took 320 s and 3,170 core-seconds, from an empty cache on a machine that others shared, and the other targets began only after it. A minute went on compiling.
+Then five packages ran their tests one after another, while most cores stood idle.
+
+| package, under the race detector | s | what was done |
+|---|--:|---|
+| `test/history` | 265 | Its eight longest tests, 149 s of that, run side by side. |
+| `kafka/api` | 202 | Nothing: some tests measure the heap, and many have real timers. It is now the longest. |
+| `test/sim` | 172 | Nothing. Each of its tests already uses every core. |
+| `log/archive` | 165 | Its three longest, 90 s, run side by side. |
+| `tools/bench` | 157 | Its three longest, 138 s, run side by side. |
+
+The targets that have no deadlines now run beside the unit tests at the lowest priority, and the packages that all of them need are compiled once beforehand.
+By these figures the whole should take about 270 s. That is an estimate: the machine was never free to time it.
+
+### Mutants try their last catcher first
+
+A mutant with no `caughtBy` built and ran up to ten packages' tests until one failed. It now first runs the one test that its row in [testing.md](../test/mutants/README.md#can-the-tests-fail) names, and searches as before if that passes.
+Five mutants, chosen because their catchers come late in that search, took 154 core-seconds and 82 s before, and 81 and 11 s after, in one run each on a crowded machine. All of `make mutants` was not timed.
+
+## Two stock clients that a rehearsal left stranded
+
+Both connect to the nodes directly, and both are known issues reached by a way that the tests did not recognise.
+
+- **Connect, exactly once.** Its coordinator froze. The worker sent FindCoordinator to the frozen node too, and found the new one after 24 s, when its 10 s session was over. It then waited 35 s on a status write there,
+  joined as a new member, and held its tasks back for five minutes. The test knew that outcome only after a poll timeout. It now knows this way too.
+- **A librdkafka scanner in `chaos-all-features`.** After all nodes were replaced it dialled the five dead addresses for 230 s, and never its seed. Its rebootstrap timer starts only with a Metadata request, which needs a living node.
+  Why its count of brokers that are down did not send it back, we did not find. The other librdkafka clients of that run came back at once. No node can reach such a client.
+  The rig now starts it anew after a minute, as an expected failure, and the new client must finish a scan. An independent review found our first version too wide, so the client must be a direct one, and its own log must show only refused dials. Listing `--bootstrap` as a broker for librdkafka too might be a real cure, and was not tried.
+
+## Three tests that failed by chance
+
+CI refused a commit whose rehearsal had passed, and the part of its output that was kept named two tests and no reason. Each was run again on crowded cores until it failed. `.ci/run` now repeats a failed test's own words at its end.
+
+| test | failed | cause | change |
+|---|---|---|---|
+| `TestUpgradeLeavesAnOldNodeThatSleptThroughItNothingToServe` | 5 of 96 | It killed the nodes of release 0.1 while its producer's first request was on its way. That release closes such a connection in good order, which franz-go takes for a missing password. In such a run the old nodes had acknowledged nothing, so the test proved little. | The load has had an ack on each partition before any node fails. |
+| `TestKcatProducesAndResumesAcrossANodesDeath` | 2 of 60 | librdkafka dials its first seed while it adds the others. That was the dead node, so "1/1 brokers are down", and kcat exits without having reached a node. | The dead node is still a seed, but the last. |
+| `TestAGroupFollowsTheAuditLogThroughAKillAndNoClientChangesIt` | 6 of 888 | The known issue `refused-twice`: the test kills three nodes in a row, and its member is a direct one. | The member has the dialer that the manual recommends. 800 runs then passed. |
+
+Since CI's own reasons were lost, these are the only causes that we found, and may not be those that it met.
+
+All of `make test-clients` then ran once at a load of up to 380, to draw out other races. Two tests failed, both of starvation. A node counted itself unfit and hung up, so producers without idempotence sent 20 events twice.
+A Sarama group, which starts its 512 partitions one by one, was still starting them after four minutes.
+
+## Seed 7063
+
+Changes to the cluster gave every seed a new schedule, and one missed the 10 s in which a node that clients cannot reach leaves the maps. That node had had one stray client, so it expected none.
+A group asked for it once, 1.6 s after the cut, and then moved to another lane. The next client was sent there at 4.5 s, and was given 5.5 s to come, as if it were the first.
+Two of those seconds now count from the first client that sought the node in vain. A node that is wrongly left out of the maps costs only a hop.
+
+## Two late reads in `make chaos`
+
+At faff5291d the fault run broke two promises of time, for direct clients. Both causes are inferred from its history, logs and code, and each fix has a test of its rule alone.
+
+- **Three franz-go members got events 4.4 s late.** An owner had stuttered, so they read its partitions at an alias. That node lost the store 0.4 s after the owner woke, and refused them 700 times a second each.
+  franz-go heeds a hint only if its leader epoch is new, and it had just asked for Metadata. Owners raised epochs when a node fell silent or left, and a storeless one does neither. For 14 s after such a raise they now do for that too. An owner that never saw the silence, as after a takeover, still does not.
+- **A probe read after 2.26 s.** A node had just restarted, with 200 to 600 ms added to its store requests. It was handed a lane, into which the probe's partition then moved.
+  An owner now waits up to 10 s to hand a lane, for the sake of balance, to a neighbour whose store latency is over twice its own and 300 ms more. With no such limit, an independent review found, one such node could keep a lane from splitting. Partitions can still move to a lane that such a node has already.
+
+## A timeout under another name
+
+`chaos-all-features` failed at d2891e7d7 on "applications see no errors". While a node was frozen, librdkafka's request for a commit timed out before it had been sent, which it calls `_TIMED_OUT_QUEUE`.
+Its next request got an answer. The driver knew only `_TIMED_OUT` for a timeout, and now knows both.
+
+## An abort that was taken for a reversal
+
+`chaos-all-features` failed at af4be142b on "no fault aborts a transaction": librdkafka's abort got a fatal INVALID_TXN_STATE. The history has this, all at one node:
+
+| time | |
+|--:|---|
+| 180.532 s | A commit is answered. |
+| 180.536 s | The node freezes, for 1.03 s. |
+| 180.542 s | The next transaction's AddPartitionsToTxn is sent. |
+| 180.565 s | The application aborts. librdkafka 2.16 sends EndTxn without waiting for that answer. |
+| 181.569 s | Both time out. Only EndTxn is sent again, on a new connection, and is refused. |
+
+We infer from the code that the node kept the shard, and dropped the first request as one from before its pause. So it had seen nothing since the commit, and took the abort for an attempt to reverse that.
+A successor would have accepted the abort, since it cannot know what its predecessor was sent. Now an owner that has been paused does the same. The fix has a test of its rule alone.
+
+| option | |
+|---|---|
+| Accept every abort of librdkafka's. | It would cure all such failures. But some local errors make its commit abortable, and the application would then be told that a committed transaction had aborted. |
+| **Accept it after a pause, as after a takeover.** | Chosen. It has that risk too, but only after a freeze, most of which end in a takeover anyway. A producer whose commit is still waiting at the coordinator is refused. An independent review showed that this leaves a gap: the freeze may fall between the answer and its write. |
+
+A request that is lost on its way to an owner that is well still ends so: `abort-after-a-lost-add`.
+
+## How near a passing fault run came
+
+`make chaos` passed at af4be142b. We went through its history for the margins, and changed nothing.
+
+| promise | the worst | limit |
+|---|--:|--:|
+| SIGTERM ends a node | **2.01 s,** and next 1.79 | 2 s, and up to 0.25 s of starvation |
+| memory | 219 MiB | 256 |
+| a probe reads its event | 1.35 s | 2 s |
+| of the deliveries to live groups that took over a second, the part that no known cause explains | 0.99 s | 2 s |
+| served again after a cut from clients | 3.7 s | 10 s |
+
+That node logged "stopped" at its deadline of 1.7 s. Its exit was seen 0.3 s later, while all the nodes were short of processor. The worst delivery in all took 93 s: Java's, during the long freeze, and within `late-delivery`.
+
+`make chaos-doors` passed too, since only safety decides it, but reported 1,657 late deliveries with no known cause. Every delivery of over 2 s fell in the ten seconds in which the two doors froze, for 1.2 and 3.0 s.
+A frozen door stops its clients, and the checker does not count that as a cause.
+
+## Deleted events at a replica
+
+`chaos-all-features` failed at 03752959d on "no deleted event is served". A node that was out for being slow served an event 5.4 s after its deletion, in 13 ms, so without asking the store.
+A replica of an ordinary topic served its events at any age, and only a read made it look. The [independent check](reviews/check-of-0.2.md) had met the same at new nodes, and our first fix covered only those.
+That fix also kept an owner that had lost the store from serving what it has, which `race-e2e` caught in the same run.
+
+Now a replica that is over 3 s old looks before it serves, and one that has never reached its lane's end or had an owner's state serves nothing. Three unit tests had pinned the old rule, and follow the new one.
+If the store does not answer within a second it still serves what it has: `deleted-while-cut-off`.
+
+## Untimed targets in the idle class
+
+With both trees joined, CI took 48 to 52 minutes. Its targets held about 1,400 core-minutes, of which 420 went to those that have no deadline in real time: the simulator, mutants, virtual time, the models and the linters.
+The timed ones leave most of their cores idle, and spent part of their time compiling. So we took up the option that [lost above](#cores-of-its-own-for-each-target), for the untimed targets only.
+
+**Does a neighbour in the idle class delay a timed test?** Ten threads on ten cores each slept 1 ms and then did a fixed piece of work, 5,000 times. The simulator ran on the same cores or not at all, in turns.
+Others kept the machine's other 22 cores busy. Times are µs, and each cell has the runs' range.
+
+| the simulator (three runs each) | late by, p50 | p99 | most | the work, p50 | p99 | most |
+|---|--:|--:|--:|--:|--:|--:|
+| does not run | 87-95 | 175-894 | 3,535 | 422-433 | 676-708 | 4,177 |
+| in the idle class | 70 | 121-854 | 7,924 | 358-361 | 623-692 | 5,610 |
+| at `nice 19` | 113-166 | 3,123-3,758 | 33,509 | 440-461 | 1,669-2,454 | 34,401 |
+
+The idle class costs nothing that we could see, and `nice` is no substitute. We infer that the median gains because a virtual processor that never halts need not wait for its host to wake it.
+The host took away no more time with the idle load than without. This says nothing of a host that caps the whole machine, so `.ci/run` now logs stolen time and free memory.
+
+| what could go wrong | what was done |
+|---|---|
+| Memory: a target that sees 32 cores starts 32 workers. | Each untimed target keeps about the workers that it had, by `GOMAXPROCS`, and together they have no more than the machine has cores. |
+| The disk: mutants write to the build cache while a fault run's store syncs. | They start only when the simulator or `race-virtual` has ended, which is near the end of the long fault runs. |
+| `go test` calls a slow package hung. | Its limit is three times as long for an untimed target. No test's own limit changed. |
+| The rig of virtual time calls a starved process stuck. | It counts only processor time, or time in which nothing wants to run. |
+| A starved fuzz test tries fewer inputs, and unit tests have real timers. | Both stay timed. |
+| A starved unit test fails, and a mutant counts as caught. | Not closed, and not new: twelve mutants already built and ran on twelve cores, each with twelve threads. The test must now be seen to pass without the mutant. A timeout of `go test` is no catch. |
+| `chrt` is refused, or the machine has under 16 cores. | Every target gets cores of its own, as before. |
+
+`make ahead` compiles the tests, the old releases and the tools during the first fault runs. A model of the scheduler, with estimated lengths, gives 31 minutes for the timed targets on 32 cores, and 36 on 28.
+
+### Mutants share one build
+
+Each mutant was compiled with all that imports it. For one in `log/chain`, building the simulator took 59 core-seconds on a busy machine, and the seeds that catch most mutants take a few.
+Now a mutant's function is added to its file under another name, and the real one calls it if a variable of the environment has that mutant's number. Each package's tests are then compiled once.
+An edit outside a function's body, or in one with an unnamed argument, still gets a build of its own. The simulator runs four seeds at once and not twelve, since all that have begun are finished.
+
+The extra call could change what a test of allocations sees. So a unit test now counts as a catch only if it passes in the same build with no mutant, as a seed already had to.
+
+### A rehearsal on 28 cores
+
+It took 40 minutes and 48,600 core-seconds, while others used the machine's four other cores. All five fault runs passed. Three targets failed: two on a metric that was missing, and one on [a test that a seed then repeated](seeded-runtime.md#what-it-found).
+
+| target | cores | length | core-seconds | | target | threads | length | core-seconds |
+|---|--:|--:|--:|---|---|--:|--:|--:|
+| `chaos` | 12 | 17:09 | 3,574 | | `sim` | 12 | 28:59 | 10,836 |
+| `chaos-fresh` | 8 | 18:10 | 3,649 | | `mutants` | 16 | 10:56 | 4,725 |
+| `test-clients` | 12 | 13:44 | 3,752 | | `race-virtual` | 12 | 18:56 | 3,365 |
+| `race-units` | 8 | 10:03 | 3,951 | | `ahead` | 8 | 15:43 | 3,295 |
+| `test-apps` | 12 | 8:39 | 1,929 | | `test-virtual` | 8 | 6:29 | 901 |
+| `order` | 4 | 7:26 | 321 | | `spec` | 4 | 3:01 | 648 |
+| `race-e2e` | 12 | 5:45 | 1,550 | | `check` | 4 | 2:55 | 419 |
+| `chaos-all-features` | 8 | 5:37 | 1,211 | | `test-zombies` | 4 | 2:04 | 126 |
+| `test-e2e` | 12 | 5:03 | 1,222 | | | | | |
+
+The model, with these lengths and a new order, gives 31 minutes on 32 cores. **That has not been measured.** The simulator gets about six cores' worth, so it is nearly as long.
+One mutant, *take a batch that was meant for an earlier leader epoch*, lived until seed 2730 and took over a third of `mutants`. A mutant that outlives 100 seeds now gets all the threads.
+The clusters of the timed targets use a quarter to a half of their cores. To give them fewer would be the next gain, and the first that could make them fail more often.
+
+**The host.** It took 1.9% of the machine's time on average, alike on all cores, and up to 14% in ten seconds. At least 100 GiB stayed free. An hour earlier, with other work on the machine, it took 1 to 3% while fewer than 24 cores
+were wanted, 5% at 24 to 28, and 13% above that. So on a crowded host the idle class may cost the timed targets something after all. If one is late, look at `.cache/ci/machine`, and lower the untimed targets' threads first.

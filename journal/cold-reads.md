@@ -56,7 +56,7 @@ A single small partition costs a get a pack, since the alternative is to read th
 ## Three days behind
 
 `make bench WORKLOAD=replay` gave 438 MB/s at 186 gets per GB, and `storm` 316 per GB. So 150 TB are 28 to 47 million gets, or $11 to
-$19, and 12 hours on eight nodes if the store does not throttle. [docs/history.md](../docs/history.md) has the runs and the arithmetic.
+$19, and 12 hours on eight nodes if the store does not throttle. [earlier-figures/history.md](earlier-figures/history.md) has the runs and the arithmetic.
 
 ## What a throttle and slow consumers showed
 

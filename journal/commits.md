@@ -75,5 +75,13 @@ The ListOffsets could be made quicker, by a [wide map](wide-maps.md) or by hurry
 
 ## Not known
 
-As for [pairs](pairs.md#not-known), this rests on puts to one key having independent latencies, which has not been measured on S3. A member whose commits go through a
-[deputy](deputies.md) is not hurried.
+As for [pairs](pairs.md#not-known), this rests on puts to one key having independent latencies, which has not been measured on S3.
+
+## Since then
+
+A hurry now triples the node's budget, and [the rule for copies](copies-of-puts.md) spends that: four copies with one share of the bill, and six with two.
+A commit also says whether its connection was waiting, so a member whose commits go through a [deputy](deputies.md) hurries the owner. Behind doors that is the usual way.
+
+With 48 members that commit after each poll, beside 30,000 events/s on four nodes, the median commit went from 94 to 81 ms, and p99 from 161 to 141, at the same 533 puts a second. That is one run of each, by an outside rig on a separate 32-core machine.
+**The target was 60, and is missed.** With so many members each flush has a commit, so a commit takes what any append does. The rule's model gives 57 ms for that, and this rig adds about 20 to every ack.
+Less would need commits in a chain of their own, with no megabytes of events ahead of them, and that is another lane to pay for.

@@ -4,7 +4,7 @@ A copy has since become the [replica](one-replica.md), which the store advances 
 
 ## The problem
 
-With [crews](../docs/crews.md), a client's leader is any node of the crew, for fetches and ListOffsets alike. A [relay](relays.md) could
+With [crews](../docs/failover.md#crews), a client's leader is any node of the crew, for fetches and ListOffsets alike. A [relay](relays.md) could
 not be that. It had single partitions, by its owner's appointment, and sent back whatever it lacked: an offset that was not in its
 memory, any question about the latest, and every reader at each takeover. A leader has nobody to send them back to.
 

@@ -60,3 +60,21 @@ A node whose missing objects got 403 passed the proof, which read only what it h
 `doctor` had the check, and the node did not. It is now in the proof. The wider fault was that the one layer that retries said nothing, so that
 layer now logs and counts any request that is overdue. The age of the oldest request is not enough for an alert, because a caller with a deadline
 keeps it young.
+
+## The rules as built
+
+*DriftlogCredentialsNotRenewed.* Credentials that expire, such as a pod's or an instance's role, are renewed in the background from half
+of their life on, and no request waits for that. With an hour's credentials this alert leaves you about 25 minutes:
+`driftlog_store_credentials_left_seconds` says how many, and the log has the error. If the store refuses a node's credentials, the node
+looks for new ones at once, so a key in `~/.aws/credentials` can be rotated without a restart.
+A node does not start if its source of credentials fails. It sends unsigned requests only to an `--s3-endpoint`, and only if no source is set up.
+
+Expiry and signatures go by the store's clock, so a machine's own may be hours off. A node that starts with the two over a minute apart cannot tell which is wrong.
+It logs a warning, and lets a thing expire only when both clocks agree, which is late by their difference. That ends when the wrong clock is set, or within seconds if other nodes have clocks that bear the store's out.
+One of the two clocks must be right: a `file://` store has only the machine's.
+
+*DriftlogStoreClockDoubted.* A node does not believe the store's `Date` if there is none, if it jumps by over a minute, or if it is more than a day
+from the machine's clock when the node starts. Appends and reads go on. Retention by time, compaction, and the expiry of commits and
+transactional ids stop, and the log has both times. Set the wrong clock right. A `Date` that returns to where it was is believed at once, and
+one that has jumped to the machine's own time or along with it, as after a suspend, after an hour. A virtual machine that was stopped for over a minute
+doubts until its own clock is set.

@@ -4,7 +4,7 @@
 
 The bench's light producers shared one copy of Metadata and their connections, and all its clients had one `client.id`. Under crews that is
 one map, so 40,000 producers would have gone to the same few nodes. Now each has its own id, Metadata (8 bytes a partition) and connections.
-[docs/scenarios.md](../docs/scenarios.md) has the figures that stand. This is how they came about.
+[earlier-figures/scenarios.md](earlier-figures/scenarios.md) has the figures that stood then. This is how they came about.
 
 ## Producers never heard of a new map
 

@@ -30,7 +30,7 @@ The node comes back by passing the same probe, so probation is gone too.
 | A member is not judged while its owner is strained, unless none of its appends ends while its mates' do. | We first excused only what a mate suffered too. But a full owner feeds its members unevenly, and they left one by one. |
 | The owner's pings sum up its crew. | In a large cluster a member's mates are not its neighbours. |
 
-A node that misses its clients only leaves the maps. [Deputies](../docs/failover.md#groups-at-other-nodes) serve its groups, and its lane's clients too if it has no members. So the rules for when a guess
+A node that misses its clients only leaves the maps. [Deputies](../docs/failover.md#groups) serve its groups, and its lane's clients too if it has no members. So the rules for when a guess
 was grave enough to move a lane are gone. Those that tell a job's end from a cut stay: without them, a wrong guess would leave one node with all of the next job.
 
 On a guess the node stays among the brokers, since librdkafka can wait 300 s on one that is dropped. We first kept it there always. But franz-go then never left a coordinator whose
@@ -140,3 +140,25 @@ keeps its puts quick, and the flood kept only 52%. The price of the limit is tha
 
 A node rests for up to 8.5 s after a large probe, and only a probe that began during another's trouble counts. So an owner whose segments stopped landing in that rest had no witness, and kept its lane
 past the 5 s (seed 546, with two nodes, after an unrelated change had reshuffled the seeds). The rest now goes by the lesser of the last probe and the next. A stuck owner with megabytes waiting may still wait some seconds for one.
+
+## The rules as built
+
+| condition | what the node saw | what to check | it comes back when |
+|---|---|---|---|
+| `stuck` | A lane committed nothing for 3 s (`driftlog_undecided_slot_seconds`), or the node's reads hung, or it was refused a pack, while the store served its neighbours. `/readyz` fails. | Its path to the store: the MTU, a proxy, a policy on `segments/` or `packs/`. The log names such a pack. At most a quarter of the nodes, or one, leave for that. | A put of that size and a get, under `segments/trials/`, go through, and it gets that pack or its peers no longer do. |
+| `slow` | For four seconds, one of its delays (`driftlog_delay_seconds`, and the log line) was twice its neighbours' and more, or its puts took as long as the silence before them, and half of its neighbours showed that they could do the work. It gives up its lane and its seat, resets its clients' connections, and fails `/readyz`. | `stalled`: what else uses its CPU, or a quota of far less than a quarter of a core. `link` or `append`: its network. `put`: its path to the store. | After 10 s at least, it has moved a burst of bytes to the store and back, and computed for a moment, in good time. |
+| `small` | The cluster's groups take over twice its room for them, or the catalog twice its share, and half of the nodes at work can hold them. It gives up its lanes and its seat, shows as `yielding`, and fails `/readyz`. | Its `--memory`, against the others'. | The groups and the catalog fit, or no node that can hold them is at work and visited. One that it cannot reach counts while that lives, commits and has a neighbour. |
+| `deserted` | Its clients stopped coming, and its own `--advertise` address has stopped answering. It is unvisited (see below), and Metadata no longer lists it. | That address, from where the clients are. | The address answers again. |
+
+Each relapse doubles the wait, up to 10 minutes. At most a quarter of the nodes are `slow`; one always may be. **Overload is not illness:** a node that is late because it is full keeps its work,
+and so do its members. Nodes should be alike: one that is much smaller than the rest, or 50 ms further away, is `slow`.
+
+**A node whose clients stop coming** for 3.5 s, while its neighbours' do not, is *unvisited*, and `driftlog_unvisited` is 1. They may only have finished, so it logs nothing and no lane moves. Other nodes
+send its clients and groups elsewhere, at the price of a hop. It stays among the brokers, serves whoever comes, and keeps `/readyz` at 200, so that a load balancer can bring it a client.
+It returns to the maps as soon as one comes, or else after a minute.
+A node that has had no client for a minute is unvisited too, if its neighbours name it twice within a minute to clients that they serve, and none comes.
+If it has just closed its last client's connection after an aborted transaction, it waits 10 s longer, unless its call to its own address fails.
+
+If its own call fails too, it leaves the maps within a second, and is `deserted`.
+A node calls its own `--advertise` address as soon as it has had no client for 200 ms, once a second at most, and `driftlog_advertised_address_answers` says whether it got through. Allow that call
+if your network can, by the same path as clients take: the node then notices a cut even while it is idle, and knows when one has ended.

@@ -48,3 +48,27 @@ until that is paid for at 49 a second. In `burst`, the busiest node made 47.5 an
 
 The wait is at most 100 ms, since a chain that stops looks like a dead owner. So a node with five or more busy lanes, or a storm of
 retries, can still overspend: one made 77 a second on a badly overloaded machine.
+
+## The bill and the acks
+
+Each busy lane costs at least one share, whatever it carries. While there are shares to spare, and nodes have two cores or more, a lane spends two: it puts about three copies of each flush, and acks come 30 ms sooner.
+Copies add to the bytes sent to the store, up to 160 MB/s a node. They stop by themselves if the store answers them no sooner than one put, and `--twins late` turns them off.
+
+[One rule](one-sizing-rule.md) gives the number of lanes, and a restart of all nodes keeps it.
+Lanes open within about two seconds, and begin to merge two minutes after the load last needed them. Each partition that moves pauses for about a second at most, or a little more if its owner is overloaded.
+An idle lane with members makes 10 to 14 gets a second, which is up to $15 a month. So a quiet cluster of four nodes [needs about 30 requests a second](reviews/idle-checks.md#what-the-checks-cost) from a store that limits them, or its acks can take many seconds.
+`driftlog_lanes_busy` has the number of busy lanes, and the console projects the bill.
+
+`--flush-interval` is the one knob: a longer one buys a smaller bill with slower acks. Give every node the same. For three nodes and a steady load that fits one lane,
+with puts, lists and gets at S3's prices and a store that takes 30 to 150 ms:
+
+| `--flush-interval` | requests a month | ack p50 | ack p99 |
+|---|---|---|---|
+| 23 ms, the default | $580 | 130 ms | 180 ms |
+| 100 ms | $146 | 160 ms | 260 ms |
+| 500 ms | $41 | 470 ms | 780 ms |
+
+The last two were measured before lanes with members made gets between their puts. Those add up to $5 and $12 a month.
+
+**A group member that commits after each poll costs more.** While one does, its coordinator may spend three times its shares on copies, which [halves the commit's wait](commits.md). That is
+up to 147 puts a second for each share, or $1,900 a month. `driftlog_store_hurried_puts_total` counts those copies, and `--twins late` turns them off. Members that commit by a timer of 400 ms or more cause none.

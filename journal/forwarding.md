@@ -7,7 +7,7 @@ All of a hot partition's requests reach one machine, and no move can help. With 
 direct, and 557 to 1,226 ms forwarded by five nodes (`c336161`, 15 machines). Forwarding also parts the number of lanes, which sets the bill, from the number of nodes.
 
 So every append now goes through package `forward`, on the one Kafka port, and the owner's own clients are no exception. Which node a client uses is up to its
-[map](../docs/crews.md). Direct connections and gateways are only other maps.
+[map](../docs/failover.md#crews). Direct connections and gateways are only other maps.
 
 ## How it works
 

@@ -18,7 +18,7 @@ It caps no franz-go client below KIP-890. The other way round `old-transactions-
 **Its first run failed.** It kept every promise about what is stored and read, but two readers never finished. They were Java's and librdkafka's, in no group, and had lost every node that they knew when all were replaced.
 Java goes back to its seed when all its nodes are in backoff at once. Its log shows it dialling one dead node a second, with a backoff of a second, so that never happened, and its other trigger takes 300 s.
 librdkafka's log shows no return to its seed either. Neither reached a live node, and the rig's nodes lack `--bootstrap`, so we took this for the known miss `replaced-in-silence`. [A review](reviews/changed-fault-tests.md) found that it was a new case of it.
-These consumers now have the `metadata.recovery.rebootstrap.trigger.ms` that [failover.md](../docs/failover.md#when-every-node-is-replaced) advises. The seed, episodes, load and deadlines are as they were.
+These consumers now have the `metadata.recovery.rebootstrap.trigger.ms` that [failover.md](earlier-figures/failover.md#when-every-node-is-replaced) advises. The seed, episodes, load and deadlines are as they were.
 
 **The second run passed,** in 5:12, with 2,360 transactions and 75 takeovers. By mistake another fault run shared its eight cores. So 7% of its probes were late, and some deliveries were late with no known cause.
 Neither failed it, and no check of safety gave a false alarm.
@@ -30,7 +30,7 @@ They now fail every run, and have lost the 250 ms that a starved tool or node co
 
 ## Why a delivery was late
 
-A history did not show what a consumer was waiting for. The tap now records each request that takes 600 ms, with its node. The checker takes [the known causes](../docs/guarantees.md#causes-of-a-late-delivery) off a delay, and holds the rest to 2 s.
+A history did not show what a consumer was waiting for. The tap now records each request that takes 600 ms, with its node. The checker takes [the known causes](../test/chaos/fault-run.md#causes-of-a-late-delivery) off a delay, and holds the rest to 2 s.
 
 | option | |
 |---|---|

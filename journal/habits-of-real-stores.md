@@ -48,3 +48,27 @@ A new signature for `Bucket.List`, with a token, would have been plainer than a 
 - A refusal keeps the store's message, quoted and cut at 600 characters.
 - Requests go unsigned only if no source of credentials is set up. A source that fails ends the start.
 - Checksums stay on for good once the store has taken one. They are turned off only after refusals in two rounds of the proof, with a put that succeeds without one in between.
+
+## Testing put-if-absent while running
+
+A store may not be atomic at all, or only within each gateway.
+
+Nodes test for both. Each races its own puts when it starts, and another node's before it takes work, and races again after 15 s and then less and less often, down to every ten minutes. A fault that seldom shows can pass a race. It also watches the answers to its real puts.
+A node that finds the store unsafe acknowledges nothing more, fails `/readyz`, and writes its evidence to `unsafe/store` in the bucket. Every other node stops when it next reads that key,
+which it does every 2 s, and no node starts while it is there. A node that fails its own test at the start bars only later starts with the same `--s3-endpoint`.
+Running nodes with that endpoint then repeat the test every 15 s, until one fails it or you remove the record.
+
+One race can miss a store that checks a key only after it has the whole body, if it then writes within a millisecond or so. A store that throttles most requests decides no race, so new nodes wait until it has room.
+
+A node does not wait to race peers that are dead, frozen or of a build from before this test. Nodes of such a build also ignore `unsafe/store`, so stop them yourself.
+Nodes that cannot reach each other's peer ports race through the bucket, as soon as each sees the other's heartbeats.
+
+## Names and keys, as built
+
+A node remembers the addresses of the store and of its peers, and keeps using them for as long as lookups fail. So only a node that
+is starting needs DNS. Connections are spread over all of a name's addresses, and one that is silent for 250 ms is passed over.
+When a name moves, new connections follow it within about a second.
+
+A cluster that was founded by this version ends most of its keys in a dot and 16 hex digits, its *mark*, so that an earlier cluster's late requests cannot touch them. A node's log and `driftlog verify` give whole keys; the errors of other commands leave the mark out.
+Such a cluster also has an `s` before the slot in the keys of its segments and checkpoints, and keeps `catalog-checkpoints/` under the name `marked-catalog-checkpoints/`, so that an earlier version's sweeps pass them over.
+The mark is in both `cluster` and `catalog/000000000000`, and nodes need only one of them. No earlier version can read such a bucket. `driftlog verify` notes keys that lack the mark, which nodes neither read nor delete.

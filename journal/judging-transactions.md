@@ -1,7 +1,7 @@
 # Judging transactions and compaction under faults
 
 The fault rig's checker knew one kind of log: dense, and with every event readable. Transactions hide events, and compaction removes them.
-[The guarantees](../docs/guarantees.md#transactions-and-compacted-topics-under-faults) list the clients and the checks. This page has the choices.
+[The guarantees](../test/chaos/fault-run.md#transactions-and-compacted-topics-under-faults) list the clients and the checks. This page has the choices.
 
 ## Apart from the other load
 

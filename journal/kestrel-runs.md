@@ -1,6 +1,6 @@
 # Kestrel, with stock clients
 
-[docs/scaling.md](../docs/scaling.md) has what holds now. [The full run](#the-full-run) is below. The others were a quarter of it, with 24 nodes on 51 separate machines of four cores, at 150,000 events/s from 36,000 producers, with a partition as hot as Kestrel's:
+[earlier-figures/scaling.md](earlier-figures/scaling.md) has what we concluded. [The full run](#the-full-run) is below. The others were a quarter of it, with 24 nodes on 51 separate machines of four cores, at 150,000 events/s from 36,000 producers, with a partition as hot as Kestrel's:
 
     RAMP=30 WARMUP=80 QUIET=35 DURATION=150 machine HOSTS INDEX 3,24,12,10 START LOGS faults \
         rate=150000 partitions=128 producers=36000 light.producers=35940 members=10 zipf_exponent=1.3

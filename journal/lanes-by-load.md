@@ -11,7 +11,7 @@ a failure's backlog opened lanes, each of which took a member from the crews. An
 
 ## What was decided
 
-The code is in `internal/cluster/placement`.
+The code is in `internal/cluster/placement`. What this page calls a lane's worth is now a share of the bill, and [a lane may have two](copies-of-puts.md). The ceiling has since [given way to one rule](one-sizing-rule.md).
 
 **A lane is worth 10 MiB/s**, counted as bytes plus 1 KiB a batch. An owner of two cores that is overrun still commits 60 to 140 MB/s, so the meter alone tells that lanes are short, and lateness is no input.
 8 MiB would be too little: 3,000 events/s of 1 KB count for 6.4 MB/s, and lanes merge only if a quarter of one is left spare. Idle partitions count for nothing here, and no partition for more than a lane.

@@ -66,3 +66,23 @@ later all the same. Two things are allowed that could not happen before: a chore
 own get had met such a fault. At first that counted blights only, and seed 1518 failed on a segment whose gets had met a blind spot, which is the same fault under
 another name. A mutant that took an unreadable page for one that leads nowhere passed 10,000 seeds, since few indexes grow a page. Blights now also aim at those,
 and seed 2612 caught it. `test/history/lasting_test.go` holds each chore to going on, in virtual time, with faults that do not end.
+
+## What stops, and what goes on
+
+A node gives a failing request up after ten errors or 15 s, and tries again later.
+
+| the store fails | what stops | what goes on |
+|---|---|---|
+| deletes | Those objects stay in the bucket. | Everything else. |
+| listings | What crashes and earlier owners left stays in the bucket. A node cannot take over a lane without listing its checkpoints, and takes up to 15 s longer if it cannot list its segments. | A running owner deletes its own segments and packs. |
+| gets of a pack | Its readers get `KAFKA_STORAGE_ERROR`. If other nodes can get it, this one is `stuck` within about 10 s, and its readers go to them. It is not deleted, even once it has expired. | Retention, for that topic too. If the pack has a page of the index, the 128 packs below the page expire together. |
+| gets of a segment | Its readers get an error that they retry. A new owner sets it aside. | Packing and appends. |
+| gets of the newest checkpoint | Nothing. | A new owner starts from the one before. |
+| gets of a spill | An idle producer's next append waits a few seconds. If retention or compaction has removed its last batches, it gets a retriable error until the spill is served. | Other producers' appends, and those of an idle one whose last batches are found in the log. |
+| puts of checkpoints | Segments pile up, and a node that was not following the lane takes longer to take it over. Up to eight nodes read the header of each new segment, to be ready for its readers. | Appends, reads, packing and retention. |
+| puts of packs | Retention of new events, moves, and appends once memory is full. Those then get a retriable error. | Reads, checkpoints and the retention of older events. |
+
+In a whole outage a node keeps its lanes through the first 10 s. One that starts meanwhile hangs up on clients after 3.5 s, so that they try another.
+
+If the store throttles, catch-up reads and collection are slowed first. They also slow down when a full network makes flushes late, which
+`driftlog_store_catchup_window_bytes` shows by falling. There is nothing to do unless acks suffer.

@@ -71,7 +71,7 @@ A wrong guess: we first gave the hint to franz-go's consumers after a kill or a 
 
 ## What is left
 
-[docs/failover.md](../docs/failover.md#clients-with-no-settings) has the figures, and the clients that cannot be reached.
+[docs/failover.md](earlier-figures/failover.md#clients-with-no-settings) has the figures, and the clients that cannot be reached.
 
 Two fault tests stayed eased, since nothing here bears on them, and were [narrowed later](strict-again.md#three-more-on-group-members). franz-go's members still dialled through `bench.Patient`: two refused dials in a row end a session,
 and no node hears of them. Java's consumer was still excused after every node that it knew has gone. A frozen coordinator is not excused, and

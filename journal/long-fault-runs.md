@@ -13,7 +13,7 @@ acknowledged and 35.9 million read. It broke five of the 25 promises that were t
 |---|---|---|
 | readable within 2 s, 4 times (4.0 s at worst) | One node answered no fresh connection for seven seconds after a flood of appends and a throttled store. Waiting appends could take all the memory for requests, and Metadata and Fetch queued behind them. We first blamed a one-way cut that came at the same time. | Small requests other than appends have a reserve (588dd05). |
 | not ready without the store, 16 times | A node that woke from a pause into an outage said "ready" for two seconds, since pauses do not count as the store's silence. The first fix failed: answers that had waited in its sockets looked recent. | `/readyz` wants an answer to a request that was *sent* recently (588dd05). |
-| no rebalances, 12 times | franz-go leaves its group if a refused dial is followed by any second failure to find the coordinator. | A node names itself while a group has no coordinator (cc34606). That covers one dead node. For several at once the client needs [a setting](../docs/failover.md#recommended-settings), which the run now uses, so that check is weaker than it was. |
+| no rebalances, 12 times | franz-go leaves its group if a refused dial is followed by any second failure to find the coordinator. | A node names itself while a group has no coordinator (cc34606). That covers one dead node. For several at once the client needs [a setting](../docs/clients.md#recommended-settings), which the run now uses, so that check is weaker than it was. |
 | a group receives every event; everything resumes | The librdkafka consumer stopped at 2,855 s, just after its coordinator was killed. | Nothing at the time. See below. |
 
 That consumer went on fetching for 22 s on the connections that it had, but never committed again. When

@@ -41,3 +41,17 @@ deletion. A standby has the header and is not held up. With nothing after the lo
 A review found that one offer in the epoch, however old, was enough to skip the look. Now a follower skips it only if its last read
 also found that slot and the next three empty, as a standby's does while it waits for a stall. Looking every time would be simpler,
 but the slowest of 17 requests is about 50 ms later than one, on every failover.
+
+## What cannot be mended
+
+A lost spill, under `producers/`, costs no events: the log is searched instead. As on a Kafka broker that has lost its producer snapshot, a retry is then stored again if retention has removed its original.
+On a compacted topic, an idempotent producer whose last batch may have been cleaned gets timeouts instead, since a second copy could bring a deleted key back. The log names the producer: restart it.
+
+Only a recovery, which makes a new cluster, mends a lane whose newest checkpoint, one of the parts that it names, or a segment after it, is gone for good while no standby has what it said. Its partitions stay
+unavailable rather than give an offset out twice. A new owner knows such a segment for lost if a later one says that it was committed, if it or
+any node that answers it has followed or served it (it asks the likeliest 64), or if the last owner stopped in good order. Otherwise it cannot tell the loss from a crash before the segment landed, and its offsets are given out again.
+
+A lane that has lost all its checkpoints is in that state too, and keeps its packs until one is put back.
+
+While a lane is in that state, topics can still be created, and the partitions that fall to that lane are unavailable. The first creation through
+each node takes 10 s. Only the name of a deleted topic may be refused, because that lane cannot say that it has dropped the topic.

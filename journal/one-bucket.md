@@ -31,6 +31,8 @@ They link to anyone who calls, so a new node on a copy must not call them. That 
 - Second guess: have it put a key that the caller has already written, through a race. Commit 7108f58 cannot race.
 - Chosen: knock, and wait to be called. An old node calls only those whose heartbeats it finds in its own bucket, and a knock makes it list them within 3 s.
 
+That has [since been removed](only-from-5d572859.md), with the rolling upgrade from those builds.
+
 ## Heartbeats
 
 A heartbeat with a newer epoch made an owner abandon its lane, with no link at all. One from a node that is not vetted now counts for nothing while it contests

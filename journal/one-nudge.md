@@ -49,7 +49,7 @@ close that one, and the next Metadata goes there. With `--healthy-bootstrap` a n
 
 ## What is left
 
-[docs/failover.md](../docs/failover.md#a-crowd-of-producers) has the figures. One failure at a time meets the target of 3 s. A failure every 2 s does not, for every producer:
+[docs/failover.md](earlier-figures/failover.md#a-crowd-of-producers) has the figures. One failure at a time meets the target of 3 s. A failure every 2 s does not, for every producer:
 
 - franz-go that opens a connection to a node in the second after it froze waits 10 s for ApiVersions, whatever a hint says. If that was for Metadata, hints wait too.
 - Java that asks the frozen node for Metadata cannot be told to bootstrap again.

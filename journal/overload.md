@@ -1,5 +1,7 @@
 # Overload
 
+The windows are still as described here. The queue and the throttle have since been [replaced](one-queue.md), and the figures below are from before that.
+
 The target: at two or five times the load that a cluster can carry, or when all clients reconnect at once, its worst five seconds keep 80% of its best throughput,
 no lane changes hands, and ack p99 is back within 10 s of the backlog having cleared. [Where it stands](#where-it-stands) says which of that is met.
 

@@ -1,5 +1,7 @@
 # Two puts at once, half as often
 
+[One rule for copies](copies-of-puts.md) has since replaced the choice that this page ends with.
+
 ## The problem
 
 For one bill a lane can flush every 23 ms and send a [twin](twins.md) when a put is late, or flush every 46 ms and send

@@ -9,6 +9,8 @@ The chain is there to protect an owner that lives. But one that is cut off alone
 
 ## The decision
 
+[Suspicion](suspicion.md) has since replaced the wait for a silent one.
+
 An owner is *lost alone* if none of its neighbours went with it, and the standby has a neighbour and is on time itself. If its last ping also showed it on time:
 
 - and its connection has closed, the standby takes over at once;
@@ -25,7 +27,7 @@ Any other owner gets as long as before. The price is that an owner which stalls 
 Three faults turned up on the way. A look that found the dead owner's last segments took several rounds, and twice its length was taken for the store's slowness.
 A node that had once hung up, as an unwanted link does, was never afterwards called silent. Nor was one whose connection had closed during this node's own pause.
 
-[docs/failover.md](../docs/failover.md#a-crowd-of-producers) has the figures.
+[docs/failover.md](earlier-figures/failover.md#a-crowd-of-producers) has the figures.
 
 ## The heir's clients
 

@@ -289,7 +289,7 @@ fetches that nothing was at 14,108. The events between were stored, and were rea
 The promise counts from the ack, and by that measure the second checker found no miss. The rig's checker counts from any answer that shows the event, and was not changed.
 An owner whose segments do not land answers ListOffsets [from the store](../docs/failover.md#reading-without-an-owner), so we infer that it saw a segment there that it had not committed and fed.
 
-**Copies were over 600 ms behind.** [The crews' page](../docs/crews.md#what-a-consumer-can-count-on-at-a-member) says that a member never is, and the rig's checker does not judge that.
+**Copies were over 600 ms behind.** [The crews' page](../docs/failover.md#crews) says that a member never is, and the rig's checker does not judge that.
 Seed 3001 had 16 of the 29 cases, up to 0.76 s. The 13 that we looked at each met a frozen node or a cut. The history does not say whether those nodes were members, or were reading from the store.
 
 ### After that check's fixes

@@ -62,6 +62,21 @@ end at its last adoption. Every page above a later section was written here sinc
 the partition's lane would have to copy them out of another lane's pack, and that lane learn of it from a root that is provably newer
 than its own. A mistake there deletes live data, and the gain is only for topics with no time limit. Not built.
 
+## A backlog
+
+Kestrel writes 4.7 packs a second, or 0.6 on each of eight lanes. To bury a pack takes one get, and a node has four requests for collection, which is 44 a second.
+So the steady rate is no trouble. Cutting 14 days to one leaves 630,000 packs on each lane, and reading the code for that found two faults.
+
+- **A round's 256 packs were the first partition's.** If that was missing from some packs, the others stopped at the first of those, while it ran ahead and had heads read that could not be buried yet.
+  With 16 uneven partitions, 2,048 packs took 17,545 gets. A round now takes the oldest 256 of all partitions, and they take 2,180 (`TestABacklogOfUnevenPartitionsIsDeletedWithAboutOneGetAPack`).
+- **Rounds freed 51 packs a second, whatever was buried.** Past 1,024 they were left to a sweep. Now a round frees none while the last one's are waiting. It still moves the starts.
+
+On one node with real processes, 900 topics had 3,500 small packs, and their retention was cut to 10 s. 2,800 packs went in 101 s. Another topic took 1,000 events/s meanwhile, and its
+ack p99 went from 190 to 197 ms, in the median second. That is one run. 28 a second is 47 times a lane's rate, and would clear the 630,000 in six hours.
+A purged topic's packs go by the sweep, through the same four requests. We did not time that.
+
+We could bury a pack unread if every root has passed it. It would save hours and $2, and a mistake would delete live data. Not built.
+
 ## Owners that come and go
 
 Expiry first ran 5 s after a takeover, so owners that lasted 4 s expired nothing, and a first pack had to read back every inherited

@@ -96,7 +96,7 @@ gap, duplicate or disorder in the main topic, and each member's first read of a 
 
 Two things passed only by their conditions. Java's group rebalanced once, after it had started again from its seeds. And **3,296 of
 8,389 timed reads were outside the conditions of "readable within 2 s"**: 104 of those took longer, and 27 were not served in
-the probe's 6 s. Where the checker holds less than the guarantees said, [they now say so](../docs/guarantees.md#what-it-does-not-check).
+the probe's 6 s. Where the checker holds less than the guarantees said, [they now say so](../test/chaos/fault-run.md#what-it-does-not-check).
 
 | change | verdict |
 |---|---|

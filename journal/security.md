@@ -64,3 +64,88 @@ on connections. Feeding TLS from the poller is the next thing to try.
 `driftlog chaos --secure --duration 90s --seed 11 --clients java,librdkafka`, after the two repairs to the tool: 162,056 events
 acknowledged through 76 takeovers, and all 25 promises kept. A probe must now log in before it can ask, so it cannot queue a request
 at a node that is already paused; the plain run is the harder test of zombies.
+
+## The rules as built
+
+| a node that has | |
+|---|---|
+| no security flags | does not start, and says why |
+| no TLS, where the cluster has it | does not start |
+| a way to log in that the cluster lacks: passwords, certificates or tokens | does not start |
+| other `--super-users` | starts, warns, and uses the cluster's |
+| stricter flags, other mechanisms for passwords, or no `--http-tls` | starts |
+| **another client CA or OIDC provider** | starts, and trusts it. They are not recorded, so that you can replace them |
+
+After `off`, nodes without flags may start again. Nodes that have the flags go on enforcing them, and the next of those to start secures
+the cluster anew. So take the flags out of your deployment first.
+
+**Securing a running cluster stops its open nodes.** Each closes its clients' connections, hands its lanes over, and then fails `/readyz`
+until you restart it. So start enough secured nodes at once to carry the load. An open node hears from its peers at once, or from the bucket
+within five seconds, and until then serves events as before. One that can do neither is in doubt within 17 s. One that was paused reads the catalog first, if it can.
+It can change no user, ACL or topic from the moment that the cluster is secured.
+
+What a client may not describe is left out of listings and of pattern subscriptions. Asking for it by name gets the same
+answer whether or not it exists. HTTP takes the same users, by Basic authentication, a bearer token or a certificate. `/healthz` and `/readyz` are open.
+A node that has not yet read the cluster's security, or does not meet it, shows one metric to anyone, `driftlog_not_serving_seconds`, and no other.
+
+**Changes reach open connections.** A request to a node returns once every node that is ready has the change, or after ten seconds at most if
+one cannot be told. A node that was frozen meanwhile serves nothing until it has read the catalog.
+A change made with `--store` takes about two seconds. The next request is then judged anew, and so is a fetch
+that was already waiting. A second later, connections whose password was deleted or replaced are closed, as are those whose
+certificate has expired. So to rotate a password with no gap, move to a second user.
+
+Earlier builds put the parts in an order of their own, with the common name first. A denial in that spelling still holds, in any cluster.
+In a cluster that an earlier build secured, so do grants and super users, unless that spelling left out a second common name or serial number.
+There, two subjects that differ only in their order share such rights, and nodes warn of it. Write the grants and super users as above, and then run
+`driftlog security set --exact-subjects`.
+
+With both `--sasl` and `--tls-client-ca`, either will do, and a password counts over a certificate. SASL must then come before any request but ApiVersions. A denial that could match nobody is refused.
+
+### A node in doubt
+
+A node looks for the end of the catalog every two seconds. When the store is late with that, the node also has its peers look. If it has found the end neither way
+for 17 s, it cannot know who has been shut out, or whether the cluster has been secured. Until it finds the end again:
+
+- It fails `/readyz`, and the console shows no events.
+- Appends, fetches, commits and other changes to partitions, groups and transactions get errors that clients retry.
+- If it authenticates clients, it resets the connection of any other request, and of a login that fails. The console answers 503, and `/metrics` leaves out lag.
+- It still takes logins by the passwords that it knows, and answers heartbeats, Metadata and FindCoordinator, so that clients find other nodes.
+
+An outage of the store puts all nodes in doubt. A store whose reads take 12 s puts none there, except that a new slot in the catalog takes two reads, and so may if they take over 7 s.
+A change that is still waiting for the store when its client loses a right is refused, and judged anew when the client tries again.
+
+### Passwords
+
+`driftlog user set` gives a user a credential for each SCRAM mechanism. Kafka's tools replace or delete one, and leave the other as it was.
+So for PLAIN and HTTP a password must fit the user's credential of every SCRAM mechanism in `--sasl`. If `--sasl` has only `plain`, it must fit all that the user has.
+
+If nodes offer one SCRAM mechanism, change that one. Otherwise change both, or use `driftlog user set` and `driftlog user delete`, which do.
+While the two differ, each password logs in by its own mechanism, as in Kafka, and neither by PLAIN or HTTP. A user exists until its last credential in force is deleted.
+
+### Strangers
+
+Until it has logged in, a connection may send frames of 4 KiB or a token of 16, has ten seconds, and gets one guess. Hashing for PLAIN and Basic
+takes at most a quarter of the cores, and a password that was right once is not hashed again. An unknown user gets a made-up salt
+and the same error as a wrong password. Failed logins are in the audit log. They are also logged with the address and never the name, and counted in
+`driftlog_kafka_dropped_connections_total` if they were at the Kafka port.
+
+After 100 wrong passwords for one user from one address, a node checks ten a second for that pair, right or wrong. A login that would wait over 5 s has its connection closed,
+or gets a 503, so clients try again. Behind a proxy all clients have one address, and a guesser can keep that user from logging in for as long as it guesses, and up to 45 s more.
+Open Kafka connections are not affected, but each request over HTTP is a login.
+
+Whoever can reach `--door-listen` may watch it as a door does, with no login or TLS. That tells the cluster's id, and nodes' ids, zones, door addresses and crews, but nothing of topics or users. A watcher can also list itself in `driftlog status`.
+A node answers 1,024 watches. Past that it ends one of the address that has the most, and a door in `--door-trusted` always gets in. A silent connection there has 2 s, or 25 ms once 256 others have come after it.
+
+Without authentication, a console on loopback answers only to `localhost`, an IP address or the node's own name, so that another site's page cannot read it by DNS rebinding.
+
+Nodes always talk to each other over TLS 1.3, with a key that comes from a secret in the bucket. A caller at the peer port has one second and 8 KiB to prove that it has the key.
+A node keeps 512 such callers, and then hangs up on the oldest, so a crowd there does not keep peers waiting.
+
+### Smaller limits
+
+- Use an ECDSA certificate (P-256). A handshake with an RSA-2048 one costs a node several times as much, which shows when thousands of clients connect at once.
+  Handshakes take turns on half of a node's cores, so such a crowd waits, and the clients that are already there keep the other half.
+- A client can resume its TLS session at the node that began it, until that node restarts. Its certificate is checked again then, against the CAs that are trusted by that time.
+- Salts made by Kafka's tools are printable and made-up ones are not, so a prober can tell that such a user exists.
+- TLS costs 20 KB a connection, and a node takes only as many as fit a fifth of its heap: 18,000 at `--memory 2GiB`.
+  With requests of one event it about doubles a node's CPU.

@@ -46,7 +46,7 @@ We first cleared short silences lazily, to save puts after a takeover. A live me
 ## Waiting when nobody could notice
 
 Members that were stuck on a frozen coordinator are usually all stuck, and come back within a heartbeat of each other. Two rules in
-`internal/coordinator/group/watch.go` use that. They apply only to a member that the present owner has never heard, so without a takeover sessions end as in Kafka.
+`internal/coordinator/group/watch.go` use that. They apply only to a member that the present owner has never heard, or [whose deputy has fallen silent](bugs/member-at-a-frozen-deputy.md), so while no node fails sessions end as in Kafka.
 
 - Past its deadline, such a member stays until someone reaches this owner and asks about the group: another member, a newcomer or an operator.
   To all of them it is gone on time. An owner that clients cannot reach therefore drops nobody whom it inherited. After two minutes it goes anyway.

@@ -43,7 +43,7 @@ watches only the lanes that it stands by for, and rescues the rest after 2 s if 
 | and only neighbours on alert | 1,300 | taken over in 0.64 to 0.81 s, five times |
 
 The three changes in the middle row went in together, so we do not know what each is worth alone.
-Start-up is still noisy: see [docs/scaling.md](../docs/scaling.md).
+Start-up is still noisy: see [earlier-figures/scaling.md](earlier-figures/scaling.md).
 
 ## Three nodes shed to the same one
 

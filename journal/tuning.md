@@ -12,6 +12,9 @@ We aimed at 35 mechanisms and 200 named durations, and **reached neither**.
 | named durations: `go run ./test/durations` | 169 | 325 | 272 |
 | mechanisms: `scripts/count-mechanisms` | | 55, by a review's own reading | 68 |
 
+With both trees joined and the work on failures done, a node has 400 chosen durations and 82 workarounds for clients, where the aims were 280 and 65. Nothing was removed to meet those.
+Tests now hold both numbers, and their limits only fall. Derived durations are not limited, since to derive one is the cure.
+
 A *named duration* is a constant or a package's variable of type `time.Duration` or `store.Wait`, in a node. The review counted 164 and 314 for the same two commits.
 A *mechanism* is a rule that could be switched off alone, at a cost in time, money or availability, and has a row on this page. What is one row is a judgement, and the review left no list, so its 55 and our count cannot be compared.
 
@@ -31,7 +34,7 @@ The workload `like-s3` is not log-normal, so the local store now has `--latency 
 | | fast, small | 28 / 46 | 28 / 48 | |
 | [late twins](twins.md), pairs being off | tail, small | 127 / 271 | 153 / 1,180 | kept |
 | | log-normal, small | 148 / 369 | 178 / 709 | |
-| [pairs](pairs.md) | tail, small | 100 / 177 | 127 / 271 | kept |
+| [pairs](pairs.md), now [copies](copies-of-puts.md) | tail, small | 100 / 177 | 127 / 271 | kept |
 | | log-normal, small | 76 / 232 | 148 / 369 | |
 | | log-normal, busy | 107 / 269 | 214 / 458 | |
 | [the put budget](flushing.md#one-budget-for-the-node) | plain, one of two nodes killed | 50 puts a second | 84 | kept: it is the bill |
@@ -146,6 +149,7 @@ These are in `links`, `presence`, `cluster`, `roles` and `forward`. Earlier list
 | [seats](seats-and-maps.md), in proportion to the load | a hot partition has several nodes | not measured apart from maps |
 | maps | 2,560 to 3,010 open files a node | [15,060](forwarding.md), going to the owners |
 | [forwarding](forwarding.md) holds appends while a lane changes hands | no error, and a longest ack of 0.7 to 0.9 s when the owner is killed | every producer is refused |
+| [busy rounds follow the store, and each leaves in one frame](rounds.md) | 1.06 to 1.11 times the events a core-second on `slice`, with rounds of 4 ms and raw system calls | 1.02 to 1.04, with those calls alone |
 | appends are gathered into frames | at 40,000 appends a second, 9 to 12 µs of CPU for each, with its making | 13 to 15 µs; no difference at 9,000 a second |
 
 ## Clients, memory and packs

@@ -29,12 +29,12 @@ The first 240 runs, eight at a time on eight cores, all passed. Then about a tho
 A fault that kills two nodes at once was added, to make the second more likely. In 516 further runs of the harsher faults it showed 8 times, and nothing else failed.
 Nine more runs were cut short by the time limit of that trial itself.
 
-Four mutants in `node`, `api` and `laneio` show that the tests can fail: see the rows "shells" in [testing.md](../docs/testing.md#can-the-tests-fail).
+Four mutants in `node`, `api` and `laneio` show that the tests can fail: see the rows "shells" in [testing.md](../test/mutants/README.md#can-the-tests-fail).
 The one that acknowledges commits early also failed 8 of the 32 runs with one kind of fault. That is a matter of chance, so each mutant names a story that is aimed at it.
 
 ## What it cannot do
 
-- **Repeat a run.** Go picks the order of goroutines, maps and selects at random. A failure prints every node's log, and `make test-virtual RUNS=100` looks for it again.
+- **Repeat a run.** So we thought, since Go picks the order of goroutines, maps and selects at random. [It now can](seeded-runtime.md).
 - **Freeze timers.** A frozen node's timers fire on time. It may so give up work that a stopped process would still hold when it wakes.
 - **Starve a node.** Computing takes no time and memory has no end. Overload must come from a narrow link or a slow store.
 - **Run epoll, the S3 client, Java or librdkafka.** Connections take the transport's portable path, and the store is a `store.Bucket`.

@@ -57,3 +57,7 @@ So they are for 2.10 and later. An older producer is named in the log.
 Java's batches are 16 KB, and five of them a round trip are 640 KB/s a partition. That is what `kafka-producer-perf-test` shows a newcomer: 635 events/s, against 34,800 with `batch.size=1000000 linger.ms=20`,
 on three cores of a busy machine. No answer of a server makes a batch larger. So when a window has stayed full of full batches for some seven seconds, the node's log names the producer once, with those settings.
 A full window alone is no reason: Java's is always full at 5,000 events/s on 512 partitions, and each request carries all that has piled up.
+
+## Since then
+
+64 ids for any number of partitions made [the client spin](librdkafka-spins.md), so a map now uses one for each six. Producers that only a setting can help have [a metric and an alert](held-back.md), and other advice.

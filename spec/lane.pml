@@ -202,7 +202,7 @@ inline enter_next_epoch() {
 #define seal_is_stray (checkpoint > next)
 #endif
 
-mtype = { READING, SAW_SEAL, OPENING };
+mtype = { READING, SAW_SEAL, OPENING, CHECKED_EARLY };
 
 #define reached_end (ends_at == slot_of(next))
 #define may_read    (phase == READING && !reached_end && slot_of(next) < SLOTS - 1)
@@ -225,6 +225,10 @@ proctype Contender() {
 	/* Take over: an unbroken run of segments ends in a seal, ours or anyone's. */
 	:: d_step { phase == READING && ends_at == NONE && slot[next] == SEAL -> phase = SAW_SEAL }
 	:: d_step { phase == SAW_SEAL && !seal_is_stray -> phase = OPENING }
+#ifdef WITHOUT_SEAL_BEFORE_CHECK /* the two leave side by side, which would save a trip */
+	:: d_step { phase == READING && ends_at == NONE && !seal_is_stray -> phase = CHECKED_EARLY }
+	:: d_step { phase == CHECKED_EARLY && slot[next] == SEAL -> phase = OPENING }
+#endif
 
 	/* Be handed the lane: no need to see the seal, or to recheck the checkpoint. */
 	:: d_step { phase == READING && handed_over_at[epoch_of(next)] != NONE -> ends_at = handed_over_at[epoch_of(next)] }

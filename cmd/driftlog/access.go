@@ -17,7 +17,7 @@ const bucketHelp = `
 With --store, it works on the bucket itself and needs no node and no login: that is how to make
 the first user, or to get back in. Nodes then see a change within five seconds.`
 
-// accessFlags are those of the commands for users and ACLs.
+// accessFlags are those of the commands for users, ACLs and quotas.
 type accessFlags struct {
 	*clientFlags
 	bucket bucketFlags
@@ -30,7 +30,7 @@ func addAccessFlags(cmd *cobra.Command) *accessFlags {
 	return f
 }
 
-// administer sends a request about users or ACLs to a node, or answers it as a node would.
+// administer sends a request about users, ACLs or quotas to a node, or answers it as a node would.
 func administer[Response kmsg.Response](ctx context.Context, f *accessFlags, req kmsg.Request) (Response, error) {
 	ctx, cancel := context.WithTimeout(ctx, clientPatience)
 	defer cancel()

@@ -25,6 +25,7 @@ type benchFlags struct {
 	*clientFlags
 	workload              string
 	overrides, metrics    []string
+	probeBrokers          []string
 	pids                  []int
 	share, start, outcome string
 	bucket                bucketFlags
@@ -47,6 +48,7 @@ func benchCommand() *cobra.Command {
 	f.bucket.add(flags, "the nodes' store, to measure R with bare puts under bench/")
 	flags.StringSliceVar(&f.metrics, "metrics", nil, "the nodes' --http addresses, for their CPU, memory and store requests")
 	flags.IntSliceVar(&f.pids, "pids", nil, "other brokers' process ids on this machine, for their CPU and memory")
+	flags.StringSliceVar(&f.probeBrokers, "probe-brokers", nil, "where a workload's probes read, if --brokers is a door for producers alone")
 	flags.StringVar(&f.share, "share", "", "be one of many processes, as INDEX/COUNT from 0; needs --start and --outcome")
 	flags.StringVar(&f.start, "start", "", "when all shares start the load, such as 2030-01-02T15:04:05Z")
 	flags.StringVar(&f.outcome, "outcome", "", "the file for what this share saw, for \"driftlog bench merge\"")
@@ -70,7 +72,7 @@ func (f *benchFlags) run(cmd *cobra.Command) error {
 	if err != nil {
 		return err
 	}
-	target := bench.Target{Brokers: f.brokers, Meters: f.meters(), Progress: cmd.ErrOrStderr()}
+	target := bench.Target{Brokers: f.brokers, ProbeBrokers: f.probeBrokers, Meters: f.meters(), Progress: cmd.ErrOrStderr()}
 	if target.Security, err = f.security.options(); err != nil {
 		return err
 	}

@@ -9,21 +9,22 @@ import (
 	"github.com/spf13/pflag"
 
 	"driftlog/internal/admission"
+	auditlog "driftlog/internal/audit"
 	"driftlog/internal/catalog"
 	"driftlog/internal/cluster/roster"
 	"driftlog/internal/format"
 	"driftlog/internal/log/laneio"
 	"driftlog/internal/store"
 	"driftlog/internal/store/driver"
+	"driftlog/internal/store/identity"
 	"driftlog/internal/store/race"
 	"driftlog/internal/timing"
 	"driftlog/internal/tools/cli"
 )
 
-const (
-	storeUsage    = "s3://BUCKET/PREFIX or file:///DIR"
-	endpointUsage = "an S3 service other than Amazon's, as http://HOST:PORT"
-)
+const storeUsage = driver.URLForms
+
+var chains = driver.Chains{Azure: identity.Azure, Google: identity.Google}
 
 // bucketFlags are the flags of every command that may go to the store itself.
 type bucketFlags struct {
@@ -33,16 +34,25 @@ type bucketFlags struct {
 
 func (f *bucketFlags) add(flags *pflag.FlagSet, usage string) {
 	flags.StringVar(&f.url, "store", "", usage)
-	flags.StringVar(&f.options.S3Endpoint, "s3-endpoint", "", endpointUsage)
+	addReachFlags(flags, &f.options.S3Endpoint, &f.options.S3KMSKey)
 	cli.NeverEmpty(flags, "store")
+}
+
+// addReachFlags adds the flags that go with --store.
+func addReachFlags(flags *pflag.FlagSet, endpoint, kmsKey *string) {
+	flags.StringVar(endpoint, "s3-endpoint", "", "an S3 service other than Amazon's, as http://HOST:PORT")
+	flags.StringVar(endpoint, "store-endpoint", "", "an emulator or a private endpoint of any kind of store; another name for --s3-endpoint")
+	cli.Together(flags, "s3-endpoint", "store-endpoint")
+	flags.StringVar(kmsKey, "s3-kms-key", "", "have S3 encrypt what is written with this KMS key (default: as the bucket does)")
 }
 
 func (f *bucketFlags) given() bool { return f.url != "" }
 
 func (f *bucketFlags) open(ctx context.Context) (store.Bucket, error) {
 	if !f.given() {
-		return nil, errors.New("no store: pass --store s3://BUCKET/PREFIX or --store file:///DIR")
+		return nil, errors.New("no store: pass --store " + driver.URLForms)
 	}
+	f.options.Chains = chains
 	return driver.Open(ctx, f.url, f.options)
 }
 
@@ -100,6 +110,7 @@ func (f *bucketFlags) openCatalog(ctx context.Context, use bucketUse) (heldCatal
 	keys.UseMark(mark)
 	noNodes := func() catalog.Layout { return catalog.Layout{} }
 	held := heldCatalog{catalog.New(client, noNodes, func() {}), client}
+	held.Audit = auditlog.ForCommand(client)
 	return held, keys.InError(held.readToEnd(ctx))
 }
 

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"net"
-	"slices"
 	"strings"
 	"time"
 
@@ -36,18 +35,23 @@ func addClientFlags(cmd *cobra.Command) *clientFlags {
 	return f
 }
 
-func (f *clientFlags) newClient(options ...kgo.Opt) (*kgo.Client, error) {
+func (f *clientFlags) clientOptions() ([]kgo.Opt, error) {
 	security, err := f.security.options()
-	if err != nil {
-		return nil, err
-	}
 	all := append(bench.RecommendedOptions(),
 		kgo.SeedBrokers(f.brokers...),
 		kgo.ClientID("driftlog"),
 		// One command may need several round trips to a slow store, and is in no hurry.
 		kgo.RequestTimeoutOverhead(10*time.Second),
 		kgo.RetryTimeout(clientPatience))
-	return kgo.NewClient(slices.Concat(all, security, options)...)
+	return append(all, security...), err
+}
+
+func (f *clientFlags) newClient(options ...kgo.Opt) (*kgo.Client, error) {
+	all, err := f.clientOptions()
+	if err != nil {
+		return nil, err
+	}
+	return kgo.NewClient(append(all, options...)...)
 }
 
 // connect returns a client that has reached the cluster, so that a wrong address fails at once.
@@ -58,7 +62,7 @@ func (f *clientFlags) connect(ctx context.Context, options ...kgo.Opt) (*kgo.Cli
 	}
 	if err := client.Ping(ctx); err != nil {
 		client.Close()
-		if advice := refusalAdvice(err); advice != nil {
+		if advice := f.security.refusalAdvice(err); advice != nil {
 			return nil, advice
 		}
 		if network := new(net.OpError); errors.As(err, &network) {
@@ -80,9 +84,9 @@ type adminCall struct {
 type runFunc = func(*cobra.Command, []string) error
 
 // admin makes a command's RunE.
-func (f *clientFlags) admin(run func(ctx context.Context, a adminCall, args []string) error) runFunc {
+func (f *clientFlags) admin(run func(ctx context.Context, a adminCall, args []string) error, options ...kgo.Opt) runFunc {
 	return func(cmd *cobra.Command, args []string) error {
-		client, err := f.connect(cmd.Context())
+		client, err := f.connect(cmd.Context(), options...)
 		if err != nil {
 			return err
 		}

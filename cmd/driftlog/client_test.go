@@ -94,7 +94,12 @@ func TestClientCommands(t *testing.T) {
 		"consume begins and ends where told":      consumeFromPositions,
 		"a group resumes, lags and seeks":         groupResumes,
 		"lag is of retained events past commits":  lagIsOfRetainedEventsPastCommits,
+		"consume finds one payment":               consumeFinds,
+		"consume decodes with a registry":         consumeDecodes,
+		"export refuses bad input":                exportRefusesBadInput,
 		"trim deletes only what was asked":        trimDeletesAPrefix,
+		"a deleted topic comes back":              topicComesBack,
+		"a protected topic stays whole":           protectionHolds,
 		"errors say what to try next":             errorsSayWhatToTry,
 		"status and completion know the cluster":  statusAndCompletion,
 		"bench checks every event":                benchChecksEveryEvent,
@@ -172,8 +177,11 @@ func lagIsOfRetainedEventsPastCommits(s shell) {
 	s.prints("consume backlog -g clerks -n 1", "a")
 	s.pipe("f\ng\nh\n", "produce backlog -p 1")
 	s.run("topic trim backlog -p 0 -o 3")
-	s.comesToPrint("group describe clerks", "backlog 0 1 5 2 - - backlog 1 - 3 - - -")
+	s.comesToPrint("group describe clerks", "backlog 0 1 5 2 - - ")
+	s.comesToPrint("group describe clerks", "s backlog 1 - 3 - - - -")
 	s.comesToPrint("group describe clerks", "MEMBERS 0 LAG 2 ")
+	s.comesToPrint("group describe clerks --json", `"lag":-1,"lag_seconds":-1}`)
+	s.comesToPrint("group describe clerks", "s TOPIC PARTITION COMMITTED END LAG MEMBER HOST BEHIND BY")
 	s.comesToPrint("status", "clerks Empty 0 2")
 }
 
@@ -253,7 +261,7 @@ func statusAndCompletion(s shell) {
 	s.pipe("a\nb\nc\n", "produce watched")
 	s.run("consume watched -g watchers -n 1")
 	s.comesToPrint("status", "watchers Empty 0 2")
-	s.comesToPrint("status --json", `{"group":"watchers","state":"Empty","members":0,"lag":2}`)
+	s.comesToPrint("status --json", `{"group":"watchers","state":"Empty","members":0,"lag":2,"lag_seconds":`)
 	for line, want := range map[string]string{"topic describe": "watched", "consume": "watched", "group seek": "watchers", "consume watched -g": "watchers"} {
 		var out bytes.Buffer
 		root := rootCommand()

@@ -19,6 +19,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kgo"
 
 	"driftlog/internal/tools/cli"
+	"driftlog/internal/tools/schemas"
 )
 
 // quietPoll is how long --exit waits for events before it asks whether they are still to come.
@@ -32,10 +33,14 @@ A format is text with these in it:
   %v value   %k key   %t topic   %p partition   %o offset   %d timestamp in milliseconds
   %h{%k=%v } each header   %v{hex}, %v{base64}   %d{go[2006-01-02T15:04:05Z07:00]}   \n, \t
 
+--key and --header are never taken from the environment, where they are for "driftlog produce".
+
 With --json each event is one line, and bytes that are not UTF-8 appear as {"base64": "..."}.`
 
 type consumeFlags struct {
 	*clientFlags
+	filter
+	registry      registryFlag
 	from          position
 	partitions    []int32
 	group, format string
@@ -51,6 +56,7 @@ func consumeCommand() *cobra.Command {
 		Long:  consumeHelp,
 		Example: `  driftlog consume payments -e
   driftlog consume payments -o @-10m -f '%p %o %k %v\n'
+  driftlog consume payments --key card-4711 -o @2027-01-31 --until @2027-02-01
   driftlog consume payments -g ledger -n 100`,
 		Args: cobra.MinimumNArgs(1),
 	}
@@ -64,6 +70,8 @@ func consumeCommand() *cobra.Command {
 	flags.BoolVarP(&f.exitAtEnd, "exit", "e", false, "exit after the events that are there now")
 	flags.BoolVar(&f.committed, "committed", false, "leave out transactions that have aborted, and wait for those that are open")
 	flags.StringVarP(&f.format, "format", "f", `%v\n`, "how to print an event")
+	f.filter.add(flags)
+	f.registry.add(flags)
 	cli.NeverEmpty(flags, "group")
 	cli.Together(flags, "group", "partitions")
 	cli.Together(cmd.LocalFlags(), "format", "json")
@@ -85,14 +93,19 @@ type topicPartition struct {
 // A consumer is one run of the command.
 type consumer struct {
 	*consumeFlags
-	kafka   *kgo.Client // admin's
-	admin   *kadm.Client
-	topics  []string
+	kafka  *kgo.Client // admin's
+	admin  *kadm.Client
+	topics []string
+	// chosen are the partitions to read of each topic. None means all.
+	chosen  map[string][]int32
+	schemas *schemas.Registry
 	out     *bufio.Writer
 	encode  func(*kgo.Record) []byte
 	printed int
 	// ends are where --exit stops, for the partitions that have not got there.
 	ends map[topicPartition]int64
+	// late counts the latest events in a row that are long after --until.
+	late map[topicPartition]int
 	// advanced says that events have come since the last check, and assigned counts the partitions that the group has given.
 	advanced atomic.Bool
 	assigned atomic.Int64
@@ -113,10 +126,17 @@ func (f *consumeFlags) run(ctx context.Context, topics []string, out io.Writer) 
 	if f.count < 0 {
 		return errors.New("--num must not be negative; --offset -10 begins ten events before the end")
 	}
+	if err := f.checkFilter(); err != nil {
+		return err
+	}
+	f.exitAtEnd = f.exitAtEnd || !f.until.IsZero()
 	c := &consumer{
 		consumeFlags: f, topics: topics, out: bufio.NewWriter(out), encode: eventJSON,
 		starts: map[topicPartition]int64{}, ends: map[topicPartition]int64{}, begun: map[topicPartition]bool{},
-		progress: map[topicPartition]*progress{},
+		progress: map[topicPartition]*progress{}, chosen: map[string][]int32{}, late: map[topicPartition]int{},
+	}
+	if c.schemas, err = f.registry.open(); err != nil {
+		return err
 	}
 	if !f.JSON {
 		formatter, err := kgo.NewRecordFormatter(f.format)
@@ -131,6 +151,9 @@ func (f *consumeFlags) run(ctx context.Context, topics []string, out io.Writer) 
 	}
 	defer adminClient.Close()
 	c.kafka, c.admin = adminClient, kadm.NewClient(adminClient)
+	if err := c.choosePartitions(ctx); err != nil {
+		return err
+	}
 	if err := c.plan(ctx); err != nil || c.finished() {
 		return err
 	}
@@ -210,7 +233,7 @@ func (c *consumer) hasBegun(at topicPartition, r *kgo.Record) bool {
 // survey finds a position in every partition that is to be read, and the group's commits there.
 func (c *consumer) survey(ctx context.Context, from *position) (places []place, commits map[topicPartition]int64, err error) {
 	for _, topic := range c.topics {
-		more, err := from.locate(ctx, c.kafka, topic, c.partitions, c.committed)
+		more, err := from.locate(ctx, c.kafka, topic, c.chosen[topic], c.committed)
 		if err != nil {
 			return nil, nil, err
 		}
@@ -290,9 +313,11 @@ func (c *consumer) poll(ctx context.Context, client *kgo.Client) error {
 		c.noteQuiet()
 	}
 	var printed []*kgo.Record
+	var undecided error
 	for r := range fetches.RecordsAll() {
 		at := topicPartition{r.Topic, r.Partition}
 		end := c.ends[at]
+		r.Timestamp = unwrapped(r.Timestamp)
 		if c.advanced.Store(true); c.finished() {
 			break
 		}
@@ -302,7 +327,10 @@ func (c *consumer) poll(ctx context.Context, client *kgo.Client) error {
 		if c.exitAtEnd && r.Offset >= end || !c.hasBegun(at, r) {
 			continue
 		}
-		if !r.Attrs.IsControl() {
+		if c.endIfPastUntil(client, at, r); !r.Attrs.IsControl() && c.passes(r) {
+			if undecided = c.decode(ctx, r); undecided != nil {
+				break
+			}
 			c.out.Write(c.encode(r)) // Flush has the error
 			c.printed++
 		}
@@ -311,7 +339,9 @@ func (c *consumer) poll(ctx context.Context, client *kgo.Client) error {
 	if err := c.out.Flush(); err != nil {
 		return err
 	}
-	client.MarkCommitRecords(printed...)
+	if client.MarkCommitRecords(printed...); undecided != nil {
+		return undecided
+	}
 
 	for _, failure := range fetches.Errors() {
 		if err := c.judge(failure); err != nil {

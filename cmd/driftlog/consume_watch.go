@@ -74,7 +74,7 @@ func (c *consumer) findObstacle(ctx context.Context, client *kgo.Client) (obstac
 	ctx, cancel := context.WithTimeout(ctx, watchInterval)
 	defer cancel()
 	for _, topic := range c.topics {
-		places, err := new(position).resolve(ctx, c.admin, topic, c.partitions)
+		places, err := new(position).resolveOnce(ctx, c.admin, topic, c.chosen[topic])
 		if errors.Is(err, errNoTopic) {
 			return "", err
 		} else if err != nil {

@@ -24,8 +24,8 @@ func devCommand() *cobra.Command {
 	var withDemo bool
 	cmd := &cobra.Command{
 		Use:   "dev [flags] [-- node flags]",
-		Short: "Run the local store and a few nodes on this machine",
-		Long: `Run the local store and a few nodes on this machine, each as a process of its own.
+		Short: "Run the local store, a few nodes and a door on this machine",
+		Long: `Run the local store, a few nodes and a door on this machine, each as a process of its own.
 
 A process that dies is started again. Ctrl-C stops them all, and the data stays in --dir.`,
 		Example: "  driftlog dev --demo\n  driftlog dev --nodes 5 --latency 5ms..20ms -- --memory 512MiB",
@@ -45,8 +45,9 @@ A process that dies is started again. Ctrl-C stops them all, and the data stays 
 	flags.IntVar(&config.Nodes, "nodes", 3, "how many nodes to run")
 	flags.StringVar(&config.Dir, "dir", "driftlog-data", "where the store's objects and the processes' logs go")
 	flags.Var(&config.Latency, "latency", "the time that a request to the store takes")
-	flags.IntVar(&config.KafkaPort, "port", 9092, "the first node's Kafka port, which the others count up from; 0 for free ports")
-	flags.IntVar(&config.HTTPPort, "http-port", 0, "the same for HTTP (default: free ports)")
+	flags.IntVar(&config.KafkaPort, "port", 9092, "where clients bootstrap; the door uses the 255 ports after it too; 0 for free ports")
+	flags.BoolVar(&config.Door, "door", true, "with --door=false clients connect to the nodes, whose ports count up from --port")
+	flags.IntVar(&config.HTTPPort, "http-port", 0, "the first node's HTTP port, which the others count up from (default: free ports)")
 	flags.IntVar(&config.StorePort, "store-port", 0, "the store's port (default: a free one)")
 	return cmd
 }
@@ -60,6 +61,11 @@ func runDev(cmd *cobra.Command, config localcluster.Config, withDemo bool) error
 	}
 	fmt.Fprintf(out, "Starting the local store and the nodes in %s ...\n", config.Dir)
 	cluster, err := localcluster.Start(ctx, config)
+	if errors.Is(err, localcluster.ErrNoDoor) && ctx.Err() == nil { // ports such as 9100 and 9200 are often taken
+		fmt.Fprintf(out, "Clients will connect to the nodes, since %v. To have a door, choose other ports, as with --port 19092.\n", err)
+		config.Door = false
+		cluster, err = localcluster.Start(ctx, config)
+	}
 	switch {
 	case errors.Is(err, localcluster.ErrPortInUse):
 		return fmt.Errorf("%w; stop it (another \"driftlog dev\", or Kafka?), or choose other ports, as with --port 19092", err)
@@ -83,8 +89,11 @@ func runDev(cmd *cobra.Command, config localcluster.Config, withDemo bool) error
 
 func printDevWelcome(out io.Writer, cluster *localcluster.Cluster, config localcluster.Config) {
 	nodes := cluster.Nodes()
-	fmt.Fprintf(out, "\nDriftlog is ready. Kafka clients connect to %s\n\n", nodes[0].KafkaAddr)
+	fmt.Fprintf(out, "\nDriftlog is ready. Kafka clients connect to %s\n\n", cluster.Seeds()[0])
 	table := tabwriter.NewWriter(out, 0, 0, 3, ' ', 0)
+	for _, d := range cluster.Doors() {
+		fmt.Fprintf(table, "  %s\tpid %d\t%s\thttp://%s/metrics\n", d.Name, d.Pid(), d.KafkaAddr, d.HTTPAddr)
+	}
 	for _, n := range nodes {
 		fmt.Fprintf(table, "  %s\tpid %d\t%s\thttp://%s\n", n.Name, n.Pid(), n.KafkaAddr, n.HTTPAddr)
 	}
@@ -99,7 +108,7 @@ func printDevSuggestions(out io.Writer, cluster *localcluster.Cluster, config lo
 		program = "go run ./cmd/driftlog"
 	}
 	if config.KafkaPort != 9092 {
-		brokers = " --brokers " + nodes[0].KafkaAddr
+		brokers = " --brokers " + cluster.Seeds()[0]
 	}
 	fmt.Fprintf(out, `
 Try this in another terminal:
@@ -112,7 +121,7 @@ Try this in another terminal:
 Any node serves any partition. Each node's http address is a console of the whole cluster,
 which shows each lane's owner and the members of its crew.
 An ack takes a round trip to the store, so one producer needs large batches to be fast. Give
-kafka-producer-perf-test "--command-property batch.size=1000000 linger.ms=20".
+kafka-producer-perf-test "--command-property batch.size=262144 linger.ms=25".
 Logs are in %[4]s. Ctrl-C stops everything.
 `, program, brokers, nodes[len(nodes)-1].Pid(), cluster.LogDir())
 }

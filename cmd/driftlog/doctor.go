@@ -19,8 +19,8 @@ func doctorCommand() *cobra.Command {
 		Use:   "doctor",
 		Short: "Check that a store is fit for Driftlog",
 		Long: `Check that a store is fit for Driftlog: its permissions, put-if-absent under races, consistency,
-latency, lifecycle rules and versioning. It makes about 1,000 requests and leaves nothing behind, and
-nodes may be running. The exit status is 1 if a check fails, but not for a warning.
+encryption, latency, lifecycle rules, versioning and soft delete. It makes about 1,000 requests and leaves
+nothing behind, and nodes may be running. The exit status is 1 if a check fails, but not for a warning.
 
 It sees the store through one address, so it cannot prove that several gateways are atomic together.
 Nodes test that when they join. A node that finds the store unsafe records that in the bucket, and

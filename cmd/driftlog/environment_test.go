@@ -74,7 +74,7 @@ func TestAVariableReplacesNoSuperUserBesideAnotherSetting(t *testing.T) {
 }
 
 func TestAVariableOpensNoWayInBesideAnotherSetting(t *testing.T) {
-	for _, variable := range []string{"DRIFTLOG_REQUIRE_TLS=false", "DRIFTLOG_LOGINS=password,certificate", "DRIFTLOG_EXACT_SUBJECTS=false"} {
+	for _, variable := range []string{"DRIFTLOG_REQUIRE_TLS=false", "DRIFTLOG_LOGINS=password,certificate", "DRIFTLOG_LOGINS=password,token", "DRIFTLOG_EXACT_SUBJECTS=false"} {
 		t.Run(variable, func(t *testing.T) {
 			dir := t.TempDir()
 			before, _ := inBucket(t, dir, "security set --logins password --require-tls --super-users admin --json")

@@ -13,7 +13,9 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/twmb/franz-go/pkg/kadm"
 	"github.com/twmb/franz-go/pkg/kerr"
+	"github.com/twmb/franz-go/pkg/kgo"
 
+	auditlog "driftlog/internal/audit"
 	"driftlog/internal/monitor"
 	"driftlog/internal/tools/cli"
 )
@@ -77,24 +79,28 @@ type groupDescription struct {
 	Balancer    string         `json:"balancer"`
 	Members     int            `json:"members"`
 	Lag         int64          `json:"lag"`
+	LagSeconds  int64          `json:"lag_seconds"`
 	Partitions  []partitionLag `json:"partitions"`
 }
 
 // A partitionLag has -1 for a number that is not known, such as the lag where there is no commit.
 type partitionLag struct {
-	Topic     string `json:"topic"`
-	Partition int32  `json:"partition"`
-	Committed int64  `json:"committed"`
-	End       int64  `json:"end"`
-	Lag       int64  `json:"lag"`
-	Member    string `json:"member,omitempty"`
-	Host      string `json:"host,omitempty"`
+	Topic      string `json:"topic"`
+	Partition  int32  `json:"partition"`
+	Committed  int64  `json:"committed"`
+	End        int64  `json:"end"`
+	Lag        int64  `json:"lag"`
+	LagSeconds int64  `json:"lag_seconds"`
+	Member     string `json:"member,omitempty"`
+	Host       string `json:"host,omitempty"`
 }
 
 func groupDescribeCommand(f *clientFlags) *cobra.Command {
 	return &cobra.Command{
-		Use:     "describe GROUP",
-		Short:   "Show a group's members, commits and lag",
+		Use:   "describe GROUP",
+		Short: "Show a group's members, commits and lag",
+		Long: `Show a group's members, commits and lag. LAG counts the events past its commits. BEHIND BY is how long
+the oldest of those has waited at least, by the store's clock, and can be about half a minute short.`,
 		Example: "  driftlog group describe ledger",
 		Args:    cobra.ExactArgs(1),
 		RunE: f.admin(func(ctx context.Context, a adminCall, args []string) error {
@@ -102,7 +108,7 @@ func groupDescribeCommand(f *clientFlags) *cobra.Command {
 			if err != nil {
 				return groupError(args[0], err)
 			}
-			if d.Lag < 0 {
+			if addSeconds(ctx, a.kafka, &d); d.Lag < 0 {
 				a.Warn("the lag of group %q is not known, because some of its partitions do not answer", d.Group)
 			}
 			return a.Print(d, d.print)
@@ -120,7 +126,7 @@ func describeGroup(ctx context.Context, admin *kadm.Client, group string) (group
 		}
 		return groupDescription{}, err
 	}
-	d := groupDescription{group, g.State, g.Coordinator.NodeID, g.Protocol, len(g.Members), 0, []partitionLag{}}
+	d := groupDescription{group, g.State, g.Coordinator.NodeID, g.Protocol, len(g.Members), 0, 0, []partitionLag{}}
 	whole := true
 	for _, l := range g.Lag.Sorted() {
 		p := partitionLag{Topic: l.Topic, Partition: l.Partition, Committed: l.Commit.At, End: l.End.Offset, Lag: -1}
@@ -141,8 +147,8 @@ func describeGroup(ctx context.Context, admin *kadm.Client, group string) (group
 	return d, nil
 }
 
-// known prints a dash for a number that is not known.
-func known(n int64) string {
+// ifKnown prints a dash for a number that is not known.
+func ifKnown(n int64) string {
 	if n < 0 {
 		return "-"
 	}
@@ -150,10 +156,10 @@ func known(n int64) string {
 }
 
 func (d groupDescription) print(w io.Writer) {
-	fmt.Fprintf(w, "GROUP\t%s\nSTATE\t%s\nCOORDINATOR\t%d\nBALANCER\t%s\nMEMBERS\t%d\nLAG\t%s\n",
-		d.Group, d.State, d.Coordinator, cmp.Or(d.Balancer, "-"), d.Members, known(d.Lag))
-	cli.WriteTable(w, "\nTOPIC\tPARTITION\tCOMMITTED\tEND\tLAG\tMEMBER\tHOST", d.Partitions, func(p partitionLag) []any {
-		return []any{p.Topic, p.Partition, known(p.Committed), known(p.End), known(p.Lag), cmp.Or(p.Member, "-"), cmp.Or(p.Host, "-")}
+	fmt.Fprintf(w, "GROUP\t%s\nSTATE\t%s\nCOORDINATOR\t%d\nBALANCER\t%s\nMEMBERS\t%d\nLAG\t%s\nBEHIND BY\t%s\n",
+		d.Group, d.State, d.Coordinator, cmp.Or(d.Balancer, "-"), d.Members, ifKnown(d.Lag), knownSeconds(d.LagSeconds))
+	cli.WriteTable(w, "\nTOPIC\tPARTITION\tCOMMITTED\tEND\tLAG\tMEMBER\tHOST\tBEHIND BY", d.Partitions, func(p partitionLag) []any {
+		return []any{p.Topic, p.Partition, ifKnown(p.Committed), ifKnown(p.End), ifKnown(p.Lag), cmp.Or(p.Member, "-"), cmp.Or(p.Host, "-"), knownSeconds(p.LagSeconds)}
 	})
 }
 
@@ -194,7 +200,7 @@ func groupSeekCommand(f *clientFlags) *cobra.Command {
 			}
 			return nil
 		})
-	})
+	}, kgo.ClientID(auditlog.ResetClientID))
 	return cmd
 }
 

@@ -22,8 +22,8 @@ Start with "driftlog dev". Every flag is also an environment variable:
 --peer-listen is DRIFTLOG_PEER_LISTEN.`,
 	}
 	root.AddCommand(
-		nodeCommand(), devCommand(), storeCommand(), upgradeCommand(), // servers
-		produceCommand(), consumeCommand(), topicCommand(), groupCommand(), statusCommand(), userCommand(), aclCommand(), securityCommand(), // clients
+		nodeCommand(), doorCommand(), devCommand(), storeCommand(), upgradeCommand(), recoverCommand(), // servers
+		produceCommand(), consumeCommand(), topicCommand(), groupCommand(), statusCommand(), clientsCommand(), clusterCommand(), userCommand(), aclCommand(), quotaCommand(), securityCommand(), auditCommand(), importCommand(), exportCommand(), // clients
 		doctorCommand(), verifyCommand(), benchCommand(), versionCommand(), // checks
 	)
 	return cli.Root(root)

@@ -14,6 +14,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kgo"
 
+	"driftlog/internal/sleep"
 	"driftlog/internal/tools/cli"
 )
 
@@ -127,6 +128,23 @@ func (p place) in() topicPartition { return topicPartition{p.Topic, p.Partition}
 // resolve finds the position in the given partitions of a topic, or in all. One that lies
 // outside a partition becomes its start or end. It takes -N for offsets, and a time for the start: see [position.locate].
 func (p *position) resolve(ctx context.Context, admin *kadm.Client, topic string, partitions []int32) ([]place, error) {
+	return awaitLeaders(ctx, func() ([]place, error) { return p.resolveOnce(ctx, admin, topic, partitions) })
+}
+
+// awaitLeaders asks again while a partition has no leader, as just after a start or a failure.
+// The client does not retry that by itself if its metadata is fresh.
+func awaitLeaders(ctx context.Context, ask func() ([]place, error)) ([]place, error) {
+	const pause = 200 * time.Millisecond
+	for start := time.Now(); ; {
+		places, err := ask()
+		leaderless := errors.Is(err, kerr.NotLeaderForPartition) || errors.Is(err, kerr.LeaderNotAvailable)
+		if !leaderless || time.Since(start) >= clientPatience || !sleep.For(ctx, pause) {
+			return places, err
+		}
+	}
+}
+
+func (p *position) resolveOnce(ctx context.Context, admin *kadm.Client, topic string, partitions []int32) ([]place, error) {
 	detail, err := findTopic(ctx, admin, topic, partitions...)
 	if err != nil {
 		return nil, err

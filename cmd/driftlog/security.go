@@ -61,13 +61,13 @@ func securitySetCommand(f *clusterSecurityFlags) *cobra.Command {
 	}
 	flags := cmd.Flags()
 	superUsers := flags.String("super-users", "", superUsersUsage)
-	logins := flags.StringSlice("logins", nil, "the `ways` in which nodes may let clients log in: password, certificate or both")
+	logins := flags.StringSlice("logins", nil, "the `ways` in which nodes may let clients log in: any of password, certificate and token")
 	requireTLS := flags.Bool("require-tls", false, "nodes must serve Kafka's protocol over TLS")
 	exactSubjects := flags.Bool("exact-subjects", false, "grants and super users must name a certificate's subject in its own order, as in any new cluster")
 	cli.NeverEmpty(flags, "super-users")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
-		if slices.ContainsFunc(*logins, func(way string) bool { return way != "password" && way != "certificate" }) {
-			return errors.New("--logins takes password, certificate or both")
+		if slices.ContainsFunc(*logins, func(way string) bool { return way != "password" && way != "certificate" && way != "token" }) {
+			return errors.New("--logins takes any of password, certificate and token")
 		}
 		return f.edit(cmd.Context(), toBegin, func(s *format.Security) error {
 			was := *s
@@ -81,6 +81,7 @@ func securitySetCommand(f *clusterSecurityFlags) *cobra.Command {
 			}
 			if flags.Changed("logins") {
 				s.Passwords, s.Certificates = slices.Contains(*logins, "password"), slices.Contains(*logins, "certificate")
+				s.Tokens = slices.Contains(*logins, "token")
 			}
 			if flags.Changed("require-tls") {
 				s.TLS = *requireTLS
@@ -102,7 +103,7 @@ func checkByTheWay(flags *pflag.FlagSet, was, is format.Security) (err error) {
 		opens        bool
 	}{
 		{"super-users", "DRIFTLOG_SUPER_USERS would replace the cluster's super users", len(was.SuperUsers) > 0 && !slices.Equal(is.SuperUsers, was.SuperUsers)},
-		{"logins", "DRIFTLOG_LOGINS would add a way to log in", was.Authenticates() && (is.Passwords && !was.Passwords || is.Certificates && !was.Certificates)},
+		{"logins", "DRIFTLOG_LOGINS would add a way to log in", was.Authenticates() && (is.Passwords && !was.Passwords || is.Certificates && !was.Certificates || is.Tokens && !was.Tokens)},
 		{"require-tls", "DRIFTLOG_REQUIRE_TLS would let nodes serve without TLS", was.TLS && !is.TLS},
 		{"exact-subjects", "DRIFTLOG_EXACT_SUBJECTS would let subjects share their rights", was.ExactSubjects && !is.ExactSubjects},
 	} {
@@ -139,6 +140,9 @@ func (f *clusterSecurityFlags) edit(ctx context.Context, use bucketUse, change f
 	}
 	if s.Certificates {
 		logins = append(logins, "certificate")
+	}
+	if s.Tokens {
+		logins = append(logins, "token")
 	}
 	value := map[string]any{"authentication": s.Authenticates(), "logins": logins, "tls": s.TLS, "exact_subjects": s.ExactSubjects, "super_users": append([]string{}, s.SuperUsers...)}
 	return f.Print(value, func(w io.Writer) {

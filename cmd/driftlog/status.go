@@ -4,15 +4,16 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"maps"
-	"net"
 	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
 	"github.com/twmb/franz-go/pkg/kadm"
+	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kgo"
 	"github.com/twmb/franz-go/pkg/kmsg"
 	"golang.org/x/sync/errgroup"
@@ -29,36 +30,39 @@ const (
 )
 
 type status struct {
-	Cluster      string         `json:"cluster"`
-	WriteVersion format.Version `json:"write_version"`
-	Topics       int            `json:"topics"`
-	Partitions   int            `json:"partitions"`
-	Ownerless    int            `json:"partitions_without_owner"`
-	// OwnerlessLanes is null if the node that answered does not say.
-	OwnerlessLanes []format.LaneID `json:"lanes_without_owner"`
-	Nodes          []nodeStatus    `json:"nodes"`
-	Groups         []groupStatus   `json:"groups"`
+	Cluster        string              `json:"cluster"`
+	WriteVersion   format.Version      `json:"write_version"`
+	Topics         int                 `json:"topics"`
+	Partitions     int                 `json:"partitions"`
+	Ownerless      int                 `json:"partitions_without_owner"`
+	OwnerlessLanes []format.LaneID     `json:"lanes_without_owner"`
+	Nodes          []nodeStatus        `json:"nodes"`
+	Doors          []format.DoorStatus `json:"doors"`
+	Groups         []groupStatus       `json:"groups"`
+
+	throughDoor bool
 }
 
 type nodeStatus struct {
 	format.NodeStatus
-	// Newest is the last version that its build reads, or 0 if it did not answer.
+	// Newest is the last version that its build reads, or 0 if it did not answer, or a door stands between.
 	Newest format.Version `json:"newest_version"`
 }
 
 // A groupStatus has -1 for a number that is not known.
 type groupStatus struct {
-	Group   string `json:"group"`
-	State   string `json:"state"`
-	Members int    `json:"members"`
-	Lag     int64  `json:"lag"`
+	Group      string `json:"group"`
+	State      string `json:"state"`
+	Members    int    `json:"members"`
+	Lag        int64  `json:"lag"`
+	LagSeconds int64  `json:"lag_seconds"`
 }
 
 func statusCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "status",
-		Short: "Show a cluster's nodes, and its groups' lag",
-		Long: `Show a cluster's nodes, how many partitions each owns, and its groups' lag. The exit status is 1
+		Short: "Show a cluster's nodes and doors, and its groups' lag",
+		Long: `Show a cluster's nodes, how many partitions each owns, its doors, and its groups' lag. The exit status is 1
 if a partition or a lane has no owner, and so takes no writes. Crews, rates and latencies are in the
 console, at any node's --http.`,
 		Example: "  driftlog status\n  driftlog status --brokers node-7:9092 --json",
@@ -71,7 +75,7 @@ console, at any node's --http.`,
 		}
 		if err = s.checkOwners(); err == nil { // or lag would wait for the owners
 			var groups []groupStatus
-			if groups, err = groupStatuses(ctx, a.Client); err != nil {
+			if groups, err = groupStatuses(ctx, a); err != nil {
 				err = fmt.Errorf("the groups are left out: %w", err)
 			}
 			s.Groups = append(s.Groups, groups...)
@@ -95,32 +99,50 @@ func askStatus(ctx context.Context, a adminCall) (status, error) {
 	if err != nil {
 		return status{}, err
 	}
-	s := statusOf(metadata)
-	if view != nil {
-		s.WriteVersion, s.Ownerless, s.Nodes = view.WriteVersion, view.PartitionsWithoutOwner, nil
-		s.OwnerlessLanes = append([]format.LaneID{}, view.LanesWithoutOwner...)
-		for _, node := range view.Nodes {
-			s.Nodes = append(s.Nodes, nodeStatus{NodeStatus: node})
-		}
+	s := status{
+		Cluster: metadata.Cluster, Topics: len(metadata.Topics), Groups: []groupStatus{}, WriteVersion: view.WriteVersion,
+		Ownerless: view.PartitionsWithoutOwner, OwnerlessLanes: append([]format.LaneID{}, view.LanesWithoutOwner...),
+		Doors: append([]format.DoorStatus{}, view.Doors...), throughDoor: view.ThroughDoor,
 	}
-	s.addVersions(ctx, a.Client)
+	metadata.Topics.EachPartition(func(kadm.PartitionDetail) { s.Partitions++ })
+	for _, node := range view.Nodes {
+		s.Nodes = append(s.Nodes, nodeStatus{NodeStatus: node})
+	}
+	if !s.throughDoor {
+		s.addVersions(ctx, a.Client)
+	}
 	return s, nil
 }
 
-// askView returns nil if the node that answers is of an earlier release.
-func askView(ctx context.Context, client *kgo.Client) (view *format.ClusterStatus, err error) {
-	req := kmsg.NewPtrDescribeClusterRequest()
-	req.UnknownTags.Set(format.StatusTag, nil)
-	resp, err := req.RequestWith(ctx, client)
+func askView(ctx context.Context, client *kgo.Client) (*format.ClusterStatus, error) {
+	view, err := askByTag[format.ClusterStatus](ctx, client, format.StatusTag, nil)
+	if view == nil && err == nil {
+		err = errors.New("this broker does not describe its cluster: it is not Driftlog, or is from before commit 5d572859")
+	}
+	return view, err
+}
+
+// askByTag puts a question of Driftlog's own in a DescribeCluster. The answer is nil if the broker does not know the tag.
+func askByTag[Answer any](ctx context.Context, client *kgo.Client, tag uint32, question any) (answer *Answer, err error) {
+	encoded, err := json.Marshal(question)
 	if err != nil {
 		return nil, err
 	}
-	resp.UnknownTags.Each(func(tag uint32, value []byte) {
-		if tag == format.StatusTag {
-			err = json.Unmarshal(value, &view)
+	req := kmsg.NewPtrDescribeClusterRequest()
+	req.UnknownTags.Set(tag, encoded)
+	resp, err := req.RequestWith(ctx, client)
+	if err == nil {
+		err = kerr.ErrorForCode(resp.ErrorCode)
+	}
+	if err != nil {
+		return nil, err
+	}
+	resp.UnknownTags.Each(func(answered uint32, value []byte) {
+		if answered == tag {
+			err = json.Unmarshal(value, &answer)
 		}
 	})
-	return view, err
+	return answer, err
 }
 
 func (s status) checkOwners() error {
@@ -130,16 +152,13 @@ func (s status) checkOwners() error {
 		return fmt.Errorf("lanes %v and %d partitions have no owner, and take no appends or commits; %s", s.OwnerlessLanes, s.Ownerless, advice)
 	case s.Ownerless > 0:
 		return fmt.Errorf("%d partitions have no owner, and take no appends; %s", s.Ownerless, advice)
-	case s.OwnerlessLanes != nil && !slices.ContainsFunc(s.Nodes, func(n nodeStatus) bool { return n.Condition == format.Ready.String() }):
+	case !slices.ContainsFunc(s.Nodes, func(n nodeStatus) bool { return n.Condition == format.Ready.String() }):
 		return fmt.Errorf("no node is ready; %s", advice)
 	}
 	return nil
 }
 
 func (s status) warn(out *cli.Printer) {
-	if s.OwnerlessLanes == nil {
-		out.Warn("the node that answered is too old to say which lanes have no owner, so this shows only what it tells Kafka clients")
-	}
 	sharing := map[string]int{}
 	for _, node := range s.Nodes {
 		sharing[node.Address]++
@@ -149,33 +168,6 @@ func (s status) warn(out *cli.Printer) {
 			out.Warn("%d nodes advertise %s, so clients take them for one broker; give each its own --advertise", sharing[address], address)
 		}
 	}
-}
-
-// statusOf goes by what Kafka clients are told, which is all that an earlier release says.
-func statusOf(metadata kadm.Metadata) status {
-	s := status{Cluster: metadata.Cluster, Topics: len(metadata.Topics), Groups: []groupStatus{}}
-	owned := map[int32]int{}
-	metadata.Topics.EachPartition(func(p kadm.PartitionDetail) {
-		s.Partitions++
-		owned[ownerOf(p)]++
-	})
-	s.Ownerless = owned[-1]
-	for _, b := range metadata.Brokers {
-		node := format.NodeStatus{Broker: b.NodeID, Address: net.JoinHostPort(b.Host, fmt.Sprint(b.Port)), Partitions: owned[b.NodeID]}
-		if b.Rack != nil {
-			node.Zone = *b.Rack
-		}
-		s.Nodes = append(s.Nodes, nodeStatus{NodeStatus: node})
-	}
-	return s
-}
-
-// ownerOf is -1 if there is none. The leader is only the node of the owner's crew that this client is sent to.
-func ownerOf(p kadm.PartitionDetail) int32 {
-	if p.Leader < 0 || len(p.ISR) == 0 {
-		return -1
-	}
-	return p.ISR[0]
 }
 
 // addVersions does not wait long for a node that has failed.
@@ -201,36 +193,51 @@ func (s *status) addVersions(ctx context.Context, admin *kadm.Client) {
 	}
 }
 
-func groupStatuses(ctx context.Context, admin *kadm.Client) ([]groupStatus, error) {
+func groupStatuses(ctx context.Context, admin adminCall) ([]groupStatus, error) {
 	listed, err := admin.ListGroups(ctx)
 	if err != nil {
 		return nil, err
 	}
-	groups := make([]groupStatus, len(listed))
+	described := make([]*groupDescription, len(listed))
 	var asking errgroup.Group
 	asking.SetLimit(groupsAskedAtOnce)
 	for i, g := range listed.Sorted() {
+		described[i] = &groupDescription{Group: g.Group, State: g.State, Members: -1, Lag: -1}
 		asking.Go(func() error {
-			groups[i] = groupStatus{Group: g.Group, State: g.State, Members: -1, Lag: -1}
-			if described, err := describeGroup(ctx, admin, g.Group); err == nil {
-				groups[i].Members, groups[i].Lag = described.Members, described.Lag
+			if d, err := describeGroup(ctx, admin.Client, g.Group); err == nil {
+				d.State, described[i] = g.State, &d
 			}
 			return ctx.Err()
 		})
 	}
-	return groups, asking.Wait()
+	err = asking.Wait()
+	addSeconds(ctx, admin.kafka, described...)
+	var groups []groupStatus
+	for _, d := range described {
+		groups = append(groups, groupStatus{d.Group, d.State, d.Members, d.Lag, d.LagSeconds})
+	}
+	return groups, err
 }
 
 func (s status) print(w io.Writer) {
 	fmt.Fprintf(w, "Cluster %s. Nodes: %d. Topics: %d. Partitions: %d. Write version: %d.\n", s.Cluster, len(s.Nodes), s.Topics, s.Partitions, s.WriteVersion)
 	cli.WriteTable(w, "\nNODE\tADDRESS\tPARTITIONS\tREADS UP TO\tCONDITION\tZONE", s.Nodes, func(n nodeStatus) []any {
 		var newest any = n.Newest
-		if n.Newest == 0 {
+		if s.throughDoor {
+			newest = "-"
+		} else if n.Newest == 0 {
 			newest = "no answer"
 		}
 		return []any{n.Broker, n.Address, n.Partitions, newest, cmp.Or(n.Condition, "-"), n.Zone}
 	})
+	if len(s.Doors) > 0 {
+		cli.WriteTable(w, "\nDOOR\tFROM\tCONNECTIONS\tLIMIT\tNODES\tZONE", s.Doors, func(d format.DoorStatus) []any {
+			return []any{d.Address, d.From, d.Connections, d.MaxConnections, d.Nodes, d.Zone}
+		})
+	}
 	if len(s.Groups) > 0 {
-		cli.WriteTable(w, "\nGROUP\tSTATE\tMEMBERS\tLAG", s.Groups, func(g groupStatus) []any { return []any{g.Group, g.State, known(int64(g.Members)), known(g.Lag)} })
+		cli.WriteTable(w, "\nGROUP\tSTATE\tMEMBERS\tLAG\tBEHIND BY", s.Groups, func(g groupStatus) []any {
+			return []any{g.Group, g.State, ifKnown(int64(g.Members)), ifKnown(g.Lag), knownSeconds(g.LagSeconds)}
+		})
 	}
 }

@@ -79,8 +79,11 @@ func addStoreFaultFlags(flags *pflag.FlagSet, f *localstore.Faults) {
 	f.LateWriteDelay = localstore.Span{Min: time.Second, Max: 20 * time.Second}
 	flags.Float64Var(&f.TransferMBps, "transfer-mbps", 0, "add the time that a body takes at this many MB/s")
 	flags.Float64Var(&f.TailShare, "tail-share", 0, "the share of requests, from 0 to 1, that take --tail-delay longer")
+	flags.Float64Var(&f.InStepShare, "in-step-share", 0, "the share of conditional writes that are as slow as one to their key that is under way")
+	flags.Float64Var(&f.OverlapConflictShare, "overlap-conflict-share", 0, "the share of conditional writes that get 409 if one to their key is under way")
 	flags.Var(&f.TailDelay, "tail-delay", "see --tail-share")
 	flags.Float64Var(&f.RateLimit, "rate-limit", 0, "answer 503 SlowDown beyond this many requests a second")
+	flags.Float64Var(&f.KeyWriteRate, "key-write-rate", 0, "answer 429 beyond this many writes a second to one key; Google takes 1")
 	flags.Float64Var(&f.ConflictShare, "conflict-share", 0, "the share of conditional writes that get 409")
 	flags.Float64Var(&f.ErrorBeforeShare, "error-before-share", 0, "the share that get 500, and are not applied")
 	flags.Float64Var(&f.ErrorAfterShare, "error-after-share", 0, "the share that are applied, and get 500")

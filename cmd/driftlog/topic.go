@@ -22,11 +22,11 @@ import (
 )
 
 func topicCommand() *cobra.Command {
-	cmd := &cobra.Command{Use: "topic", Short: "Create, list, describe, change and delete topics"}
+	cmd := &cobra.Command{Use: "topic", Short: "Create, list, describe, change, delete and undelete topics"}
 	f := addClientFlags(cmd)
 	defer f.completeNames(cmd)
 	return withSubcommands(cmd, topicCreateCommand(f), topicListCommand(f), topicDescribeCommand(f),
-		topicDeleteCommand(f), topicAddPartitionsCommand(f), topicAlterCommand(f), topicTrimCommand(f))
+		topicDeleteCommand(f), topicUndeleteCommand(f), topicPurgeCommand(f), topicAddPartitionsCommand(f), topicAlterCommand(f), topicTrimCommand(f))
 }
 
 func topicCreateCommand(f *clientFlags) *cobra.Command {
@@ -81,13 +81,17 @@ func topicListCommand(f *clientFlags) *cobra.Command {
 		Topic      string `json:"topic"`
 		Partitions int    `json:"partitions"`
 	}
-	return &cobra.Command{
+	var deleted bool
+	cmd := &cobra.Command{
 		Use:     "list",
 		Aliases: []string{"ls"},
 		Short:   "List topics",
 		Example: "  driftlog topic list --json",
 		Args:    cobra.NoArgs,
 		RunE: f.admin(func(ctx context.Context, a adminCall, _ []string) error {
+			if deleted {
+				return a.listTrash(ctx)
+			}
 			topics, err := a.ListTopics(ctx)
 			if err != nil {
 				return err
@@ -99,6 +103,8 @@ func topicListCommand(f *clientFlags) *cobra.Command {
 			return cli.PrintTable(a.Printer, "TOPIC\tPARTITIONS", rows, func(r row) []any { return []any{r.Topic, r.Partitions} })
 		}),
 	}
+	cmd.Flags().BoolVar(&deleted, "deleted", false, "list the deleted topics that can still be brought back")
+	return cmd
 }
 
 type topicDescription struct {
@@ -174,21 +180,6 @@ func (d topicDescription) print(w io.Writer) {
 	cli.WriteTable(w, "\nPARTITION\tOWNER\tLEADER\tEPOCH\tSTART\tEND", d.Partitions, func(p partitionDescription) []any {
 		return []any{p.Partition, p.Owner, p.Leader, p.LeaderEpoch, p.Start, p.End}
 	})
-}
-
-func topicDeleteCommand(f *clientFlags) *cobra.Command {
-	return &cobra.Command{
-		Use:     "delete TOPIC...",
-		Short:   "Delete topics and all their events",
-		Example: "  driftlog topic delete payments refunds",
-		Args:    cobra.MinimumNArgs(1),
-		RunE: f.deleteEach("topic", func(ctx context.Context, admin *kadm.Client, topic string) error {
-			if response, err := admin.DeleteTopic(ctx, topic); err != nil {
-				return topicError(topic, err, response.ErrMessage)
-			}
-			return nil
-		}),
-	}
 }
 
 func topicAddPartitionsCommand(f *clientFlags) *cobra.Command {
@@ -287,6 +278,9 @@ func topicTrimCommand(f *clientFlags) *cobra.Command {
 			return a.printPlaces("WOULD START AT", places)
 		}
 		responses, err := a.DeleteRecords(ctx, offsetsOf(places))
+		if errors.Is(responses.Error(), kerr.PolicyViolation) && a.isProtected(ctx, topic) {
+			return protectedError(topic)
+		}
 		return a.printChanged("START", places, func(p place) error {
 			if response, found := responses.Lookup(topic, p.Partition); errors.Is(response.Err, kerr.PolicyViolation) {
 				return fmt.Errorf("topic %q can be trimmed only if its cleanup.policy includes delete", topic)
@@ -297,4 +291,12 @@ func topicTrimCommand(f *clientFlags) *cobra.Command {
 		})
 	})
 	return cmd
+}
+
+// ownerOf is -1 if there is none. The leader is only the node of the owner's crew that this client is sent to.
+func ownerOf(p kadm.PartitionDetail) int32 {
+	if p.Leader < 0 || len(p.ISR) == 0 {
+		return -1
+	}
+	return p.ISR[0]
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"driftlog/internal/auth"
 	"driftlog/internal/cluster/roster"
 	"driftlog/internal/format"
 	"driftlog/internal/log/fold"
@@ -34,11 +35,15 @@ type upgradeFlags struct {
 	bucket             bucketFlags
 	security           node.Security
 	noSecurity, dryRun bool
+	// exactSubjects counts only if subjectsChosen.
+	exactSubjects, subjectsChosen bool
 }
 
 var (
 	errSecurityUnknown = errors.New("format 1 does not record whether clients must log in: " +
 		"pass the nodes' security flags (--sasl or --tls-client-ca, with any --super-users, --tls-cert and --tls-key), or --no-security if anyone may connect")
+	errSubjectsUnchosen = errors.New("a certificate now has the rights of any subject with the same parts in another order: " +
+		"write grants and super users as \"openssl x509 -noout -subject -nameopt RFC2253\" prints them and pass --exact-subjects, or pass --exact-subjects=false to keep it so")
 	errRaisedOpen = errors.New(`the bucket is past format 1, and its cluster does not require authentication: secure it with "driftlog security set"`)
 )
 
@@ -60,7 +65,10 @@ a live node is too old. It works on the bucket itself, and needs no login.
 
 This build's nodes do not run on a bucket of format 1, such as release 0.1 made. Stop all its nodes first.
 That format does not record how clients log in, so give this command the nodes' security flags, which
-become the cluster's, or else --no-security. If it is interrupted, run it again.`,
+become the cluster's, or else --no-security. If it is interrupted, run it again.
+
+A cluster that commit 7108f58 or an earlier one secured matches a certificate's subject in any order.
+If it takes certificates, you must say with --exact-subjects whether that is to end. If it takes none, it ends.`,
 		Example: `  driftlog upgrade --store s3://my-bucket/driftlog --dry-run
   driftlog upgrade --store s3://my-bucket/driftlog --sasl scram-sha-512 --super-users admin
   driftlog upgrade --store s3://my-bucket/driftlog --no-security`,
@@ -70,11 +78,13 @@ become the cluster's, or else --no-security. If it is interrupted, run it again.
 	f.bucket.add(cmd.Flags(), storeUsage)
 	addSecurityFlags(cmd.Flags(), &f.security)
 	cmd.Flags().BoolVar(&f.noSecurity, "no-security", false, "raise a bucket of format 1 whose nodes do not authenticate clients")
+	cmd.Flags().BoolVar(&f.exactSubjects, "exact-subjects", false, "from now on, grants and super users must name a certificate's subject in its own order")
 	cmd.Flags().BoolVar(&f.dryRun, "dry-run", false, "show the versions and whether the raise would be refused, and change nothing")
 	out := cli.AddPrinter(cmd)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		ctx, cancel := context.WithTimeout(cmd.Context(), clientPatience)
 		defer cancel()
+		f.subjectsChosen = cmd.Flags().Changed("exact-subjects")
 		u, err := f.raise(ctx)
 		if err == nil {
 			err = out.Print(u, u.print)
@@ -116,12 +126,23 @@ func (f upgradeFlags) raise(ctx context.Context) (u upgrade, err error) {
 		u.Nodes = append(u.Nodes, nodeBuild{h.Statement.Broker, h.Statement.Address(), h.Build.Newest})
 	}
 	refusal := census.Allows(u.WriteVersion, u.Newest)
+	current := catalog.Snapshot().Policy().Security()
 	if !u.WriteVersion.Has(format.SecurityRecord) {
+		current = security
 		if u.RecordsSecurity = security.Authenticates(); !u.RecordsSecurity && !f.noSecurity {
 			refusal = errors.Join(refusal, errSecurityUnknown)
 		}
 	}
+	if u.WriteVersion < u.Newest && current.Certificates && !current.ExactSubjects && !f.subjectsChosen {
+		refusal = errors.Join(refusal, errSubjectsUnchosen)
+	}
+	security.ExactSubjects = f.exactSubjects || !f.subjectsChosen
 	if refusal == nil && !f.dryRun && u.WriteVersion < u.Newest {
+		if security.ExactSubjects {
+			if err := catalog.ChangePolicy(ctx, withExactSubjects); err != nil {
+				return u, err
+			}
+		}
 		if !u.WriteVersion.Has(format.PartSeries) {
 			if err := fold.GuardParts(ctx, client, catalog.Snapshot().Lanes()); err != nil {
 				return u, err
@@ -142,6 +163,16 @@ func (f upgradeFlags) raise(ctx context.Context) (u upgrade, err error) {
 	u.UntilRaised = append([]string{}, u.WriteVersion.Drawbacks()...)
 	u.flagsUnused = !u.Raised && u.WriteVersion.Has(format.SecurityRecord) && (f.noSecurity || security.Authenticates())
 	return u, nil
+}
+
+// withExactSubjects leaves a cluster alone that has never been secured, since that gets them when it is.
+func withExactSubjects(p *auth.Policy) format.AccessChange {
+	s := p.Security()
+	if s.ExactSubjects || !s.Authenticates() && len(s.SuperUsers) == 0 {
+		return format.AccessChange{}
+	}
+	s.ExactSubjects = true
+	return format.AccessChange{Security: &s}
 }
 
 func (u upgrade) print(w io.Writer) {

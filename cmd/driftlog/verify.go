@@ -35,6 +35,7 @@ exit status is then 1. Nothing is written. Progress goes to standard error.`,
 		Args:    cobra.NoArgs,
 	}
 	out := cli.AddPrinter(cmd)
+	isCopy := cmd.Flags().Bool("copy", false, "the bucket is a copy, so fail it unless each transaction that has committed is shown to be whole")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		client, err := reachStore(cmd.Context(), where)
 		if err != nil {
@@ -49,6 +50,8 @@ exit status is then 1. Nothing is written. Progress goes to standard error.`,
 			err = errors.New("the bucket is damaged; restore the objects that are named")
 		} else if err == nil && len(report.Problems) > 0 {
 			err = errors.New("the store does not serve the objects that are named, which may well be sound; mend that, and verify again")
+		} else if err == nil && *isCopy && len(report.UnconfirmedParts) > 0 {
+			err = errors.New(`the copy may have half of a transaction; make another once all nodes have stopped, or run "driftlog recover" on this one`)
 		}
 		return err
 	}
@@ -64,7 +67,7 @@ func audit(ctx context.Context, bucket *driver.Driver, notify func(verify.Progre
 		return nil, err
 	}
 	var marker store.Result
-	if mark != "" {
+	if mark != "" && !mark.Recovered() {
 		marker = store.Do(ctx, client, store.Request{Op: store.Get, Class: store.CatchUp, Key: format.MarkKey})
 	}
 	var mu sync.Mutex
@@ -86,7 +89,7 @@ func audit(ctx context.Context, bucket *driver.Driver, notify func(verify.Progre
 	}
 	if object, err := marker.Bytes(); err != nil && !marker.Absent() {
 		report.Problems = append(report.Problems, verify.Problem{Key: format.MarkKey, Reason: "cannot be read: " + err.Error(), Unserved: true})
-	} else if format.MarkIn(object) != mark {
+	} else if format.MarkIn(object) != mark && !mark.Recovered() {
 		report.Problems = append(report.Problems, verify.Problem{Key: format.MarkKey, Reason: "missing or damaged: it holds the mark, and keeps earlier versions out"})
 	}
 	mu.Lock()
@@ -102,8 +105,16 @@ func audit(ctx context.Context, bucket *driver.Driver, notify func(verify.Progre
 	return report, nil
 }
 
-// reachStore fails early, because a store.Client would wait for ever.
 func reachStore(ctx context.Context, where bucketFlags) (*driver.Driver, error) {
+	bucket, err := reachBucket(ctx, where)
+	if err != nil {
+		return nil, err
+	}
+	return driver.NewDriver(bucket, driver.DriverOptions{}), nil
+}
+
+// reachBucket fails early, because a store.Client would wait for ever.
+func reachBucket(ctx context.Context, where bucketFlags) (store.Bucket, error) {
 	const attempts, attemptTimeout = 3, 5 * time.Second
 	bucket, err := where.open(ctx)
 	if err != nil {
@@ -113,10 +124,10 @@ func reachStore(ctx context.Context, where bucketFlags) (*driver.Driver, error) 
 		attempt, cancel := context.WithTimeout(ctx, attemptTimeout)
 		_, err = bucket.List(attempt, "", "", 1)
 		if cancel(); err == nil {
-			return driver.NewDriver(bucket, driver.DriverOptions{}), nil
+			return bucket, nil
 		}
 	}
-	return nil, fmt.Errorf("%w; check --store, --s3-endpoint and the credentials", err)
+	return nil, fmt.Errorf("%w; check --store, its endpoint and the credentials", err)
 }
 
 // showProgress prints a line for each lane, and then one a second.

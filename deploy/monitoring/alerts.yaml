@@ -1,4 +1,4 @@
-# Prometheus rules for one cluster, scraped as job "driftlog". docs/operations.md says what to do about each.
+# Prometheus rules for one cluster, whose nodes are scraped as job "driftlog" and its doors as another. docs/monitoring.md says what to do about each.
 groups:
   - name: driftlog
     rules:
@@ -127,7 +127,31 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.instance }} has no room for some consumer groups or transactions to grow. Its log names one."}
 
+      # A producer clears the backlog of an outage sooner.
+      - alert: DriftlogProducerHeldBack
+        expr: max by (client_id, address, topic, partition, setting, advice) (driftlog_producer_held_back_seconds) > 0
+        for: 20s
+        labels: {severity: warning}
+        annotations: {summary: "Events for {{ $labels.topic }} partition {{ $labels.partition }} wait {{ $value | humanizeDuration }} in producer {{ $labels.client_id }} at {{ $labels.address }}. {{ $labels.advice }}"}
+
+      # In three zones, a megabyte a second costs $32 a month.
+      - alert: DriftlogReaderIgnoresZones
+        expr: sum by (client_id) (rate(driftlog_zoneless_consumed_bytes_total[10m])) > 1e6
+        for: 30m
+        labels: {severity: warning}
+        annotations: {summary: "Reader {{ $labels.client_id }} fetches {{ $value | humanize }}B a second and names no zone, so most of that may cross zones. Give its door --zone, or set its client.rack."}
+
+      # The series moves with the group's coordinator, so each step looks back over a change of that.
       - alert: DriftlogGroupFallingBehind
+        expr: |
+          max by (group, topic) (max_over_time(driftlog_group_lag_seconds[1m])) > 300
+            and deriv(max by (group, topic) (driftlog_group_lag_seconds)[5m:15s]) > -0.1
+        for: 2m
+        labels: {severity: warning}
+        annotations: {summary: "Group {{ $labels.group }} is {{ $value | humanizeDuration }} behind in {{ $labels.topic }}, and is not catching up."}
+
+      # This one also covers a group that has been without members for over a day.
+      - alert: DriftlogGroupFarBehind
         expr: |
           max by (group, topic) (driftlog_group_lag_events) > 1e6
             and max by (group, topic) (deriv(driftlog_group_lag_events[10m])) > 0
@@ -140,3 +164,14 @@ groups:
         for: 15m
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.instance }} has too many groups to export each one's lag, and leaves out one that is {{ $value | humanize }} events behind. Run driftlog status."}
+
+      - alert: DriftlogDoorWithoutNodes
+        expr: driftlog_door_nodes_answering == 0
+        for: 30s
+        labels: {severity: critical}
+        annotations: {summary: "The door {{ $labels.instance }} reaches no node, and its clients are not served."}
+
+      - alert: DriftlogDoorFull
+        expr: increase(driftlog_door_refused_total{reason="full"}[5m]) > 0
+        labels: {severity: warning}
+        annotations: {summary: "The door {{ $labels.instance }} is at its limit of connections, and refuses clients."}

@@ -20,7 +20,7 @@ const (
 	groupsPercent, catalogPercent = 8, 25
 )
 
-// Shares is how --memory is shared out.
+// Shares is how --memory is shared out. Each is a ceiling, and the [Ledger] bounds their sum.
 type Shares struct {
 	// Heap is where Go's collector starts to work harder. The rest is the program's code, and
 	// slack for the collector being late.
@@ -42,6 +42,10 @@ type Shares struct {
 	Routes, Catalog int64
 	// Roots is for the tops of the partitions' indexes, and comes from the tail. Each pack copies those that it adds to.
 	Roots int64
+	// Loads is for lanes' states while they are decoded or copied.
+	Loads int64
+	// Lanes is for the partitions of the lanes that the node owns or stands by, and Replicas for those that it only serves to readers. They come from the tail.
+	Lanes, Replicas int64
 	// Pass is for the one that cleans a compacted partition, and comes from the tail while there is one.
 	Pass int64
 }
@@ -55,7 +59,7 @@ func SharesOf(memoryBytes int64) Shares {
 		Cold: heap * 15 / 100, Index: heap * 3 / 100, Forwarded: heap * 10 / 100,
 		Groups: heap * groupsPercent / 100, Spills: heap * 3 / 100, Seeks: heap * 8 / 100, Connections: heap * 30 / 100,
 		Stacks: heap * 8 / 100, Routes: heap / 100, Catalog: heap * catalogPercent / 100, Pass: min(heap*8/100, maxPassBytes),
-		Roots: heap * 4 / 100,
+		Roots: heap * 4 / 100, Loads: heap * 8 / 100, Lanes: heap * 30 / 100, Replicas: heap * 16 / 100,
 	}
 }
 
@@ -71,6 +75,10 @@ func CatalogBeside(groupsBytes int64) int64 { return groupsBytes * catalogPercen
 // connections cannot be dropped, but the tail is mostly a cache, so it is what gives way.
 func (m Shares) tailWithin(otherBytes int64) int64 {
 	return min(m.Tail, max(m.Tail/leastTailDivisor, m.Heap*fullPercent/100-otherBytes))
+}
+
+func (m Shares) tailIsLeastWithin(otherBytes int64) bool {
+	return m.tailWithin(otherBytes) <= m.Tail/leastTailDivisor
 }
 
 // ProducerEntries is how many the lanes that a node owns may have in memory.

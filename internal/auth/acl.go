@@ -51,6 +51,17 @@ type Resource struct {
 // Cluster has the name that Kafka gives every cluster.
 var Cluster = Resource{kmsg.ACLResourceTypeCluster, "kafka-cluster"}
 
+// auditLog is read only by super users and by grants that spell its name, and changed by nobody.
+var auditLog = Topic(format.AuditTopic)
+
+// possibleOn is the most that anyone may do to a resource.
+func possibleOn(r Resource) Operations {
+	if r == auditLog {
+		return 1<<Read | 1<<Describe | 1<<DescribeConfigs
+	}
+	return everyOperation
+}
+
 func Topic(name string) Resource { return Resource{kmsg.ACLResourceTypeTopic, name} }
 func Group(name string) Resource { return Resource{kmsg.ACLResourceTypeGroup, name} }
 
@@ -107,11 +118,11 @@ func (p *Policy) operations(who identity, r Resource) Operations {
 	for acl := range p.aclsOn(who, r) {
 		if acl.Permission == deny {
 			denied |= operationsOf(acl)
-		} else {
+		} else if r != auditLog || acl.Pattern == literal && acl.Name == r.Name {
 			allowed |= operationsOf(acl)
 		}
 	}
-	return allowed &^ denied
+	return allowed &^ denied & possibleOn(r)
 }
 
 // allowsSome reports whether there could be a resource of the type on which the operation is allowed.

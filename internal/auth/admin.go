@@ -41,6 +41,9 @@ func outcome(err error) (code int16, message *string) {
 	if errors.Is(err, format.ErrTooLarge) {
 		return kerr.PolicyViolation.Code, new(err.Error() + ": make it in several requests")
 	}
+	if errors.Is(err, format.ErrNotRaised) {
+		return kerr.PolicyViolation.Code, new(err.Error())
+	}
 	if errors.Is(err, ErrTooOpen) {
 		return errDenied.Code.Code, new(err.Error())
 	}
@@ -49,7 +52,7 @@ func outcome(err error) (code int16, message *string) {
 
 var errDenied = Refusal{kerr.ClusterAuthorizationFailed, "no ACL allows this on the cluster"}
 
-// Administer answers one of Kafka's requests about users or ACLs, for someone who holds the bucket.
+// Administer answers one of Kafka's requests about users, ACLs or quotas, for someone who holds the bucket.
 func Administer(ctx context.Context, keeper Keeper, req kmsg.Request) kmsg.Response {
 	return Unrestricted.Administer(ctx, keeper, Alter, req)
 }
@@ -57,7 +60,7 @@ func Administer(ctx context.Context, keeper Keeper, req kmsg.Request) kmsg.Respo
 // Administer answers such a request if the client may do op to the cluster. That is asked again of each
 // policy that the change is planned on, so nothing is committed by a right that has been taken away, even in the same slot.
 func (s *Session) Administer(ctx context.Context, keeper Keeper, op Operation, req kmsg.Request) kmsg.Response {
-	if !s.Allows(op, Cluster) {
+	if !s.Authorize(op, Cluster) {
 		return Refuse(req, errDenied)
 	}
 	var last atomic.Value
@@ -101,6 +104,10 @@ func (d *draft) answer(req kmsg.Request) kmsg.Response {
 		return d.alterUsers(req)
 	case *kmsg.DescribeUserSCRAMCredentialsRequest:
 		return d.describeUsers(req)
+	case *kmsg.AlterClientQuotasRequest:
+		return d.alterQuotas(req)
+	case *kmsg.DescribeClientQuotasRequest:
+		return d.describeQuotas(req)
 	}
-	panic(fmt.Sprintf("auth: %T is not about users or ACLs", req))
+	panic(fmt.Sprintf("auth: %T is not about users, ACLs or quotas", req))
 }

@@ -2,7 +2,7 @@ package auth
 
 import "github.com/twmb/franz-go/pkg/kmsg"
 
-// Extent is how many users or ACLs the answer to a request may list beyond those that it names, and the bytes of their names.
+// Extent is how many users, ACLs or quotas the answer to a request may list beyond those that it names, and the bytes of their names.
 func (p *Policy) Extent(req kmsg.Request) (items, bytes int) {
 	switch req := req.(type) {
 	case *kmsg.DescribeACLsRequest:
@@ -12,6 +12,12 @@ func (p *Policy) Extent(req kmsg.Request) (items, bytes int) {
 			if items < p.acls.Len() { // none is listed twice
 				matched, matchedBytes := p.extentOf(f)
 				items, bytes = items+matched, bytes+matchedBytes
+			}
+		}
+	case *kmsg.DescribeClientQuotasRequest:
+		for q := range p.quotas.Each {
+			if matchesEntity(req, q.Entity) {
+				items, bytes = items+1, bytes+len(q.Entity.User.Text)+len(q.Entity.ClientID.Text)
 			}
 		}
 	case *kmsg.DescribeUserSCRAMCredentialsRequest:

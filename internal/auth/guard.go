@@ -8,13 +8,16 @@ import (
 	"errors"
 	"runtime"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
 	"github.com/xdg-go/scram"
 	"golang.org/x/sync/semaphore"
 
+	"driftlog/internal/audit"
 	"driftlog/internal/format"
+	"driftlog/internal/oidc"
 )
 
 const (
@@ -35,14 +38,18 @@ type Config struct {
 	Policy func() *Policy
 	// Mechanisms are the SASL mechanisms on offer. With none, only certificates count.
 	Mechanisms []string
+	// Tokens is set if OAuthBearer is among them, and only then.
+	Tokens *oidc.Verifier
 	// SuperUsers are the principals in the node's flags. They count only while the cluster's security is not recorded.
 	SuperUsers []string
 	// Secret is the same on every node, so that all of them make up the same salt for an unknown user.
 	Secret func() []byte
 	// Trusts reports whether a client CA is still in the node's file. It is needed only for sessions by certificate.
 	Trusts func(CAKey) bool
-	// FailedOverHTTP is told the address of each visitor whose password is not taken. It may be nil.
+	// FailedOverHTTP is told the address of each visitor whose password or token is not taken. It may be nil.
 	FailedOverHTTP func(host string)
+	// Audit is told of failed logins and of denials.
+	Audit *audit.Log
 }
 
 // A Guard admits clients. A nil one means that authentication is off.
@@ -122,6 +129,27 @@ func (g *Guard) ByPassword(ctx context.Context, user, password, host string) (*S
 		return nil, ErrLoginFailed
 	}
 	return g.sessionFor(host, credentials...), nil
+}
+
+// noteFailure names the user only if there is one, since people type passwords into the name.
+func (g *Guard) noteFailure(user, host, via string, err error) {
+	actor, reason := audit.Actor{Host: host, Via: via}, "no such user"
+	if g.config.Policy().credentialsOf(user) != nil {
+		actor.Principal, reason = userPrefix+user, "wrong password"
+	}
+	if !errors.Is(err, ErrLoginFailed) {
+		reason = "too many logins"
+	}
+	g.config.Audit.Note(context.Background(), audit.FailedLogin(actor, reason))
+}
+
+// ReasonCertificate is for the record of a login that [RefusedCertificate] is true of.
+const ReasonCertificate = "no trusted certificate"
+
+// RefusedCertificate reports whether a TLS handshake failed over the client's certificate, or the lack of one.
+func RefusedCertificate(handshake error) bool {
+	_, untrusted := errors.AsType[*tls.CertificateVerificationError](handshake)
+	return untrusted || handshake != nil && strings.Contains(handshake.Error(), "client didn't provide a certificate") // which has no type
 }
 
 // inForce is the credentials that a password must fit: those of the SCRAM mechanisms on offer, or all if none is.

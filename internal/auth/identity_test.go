@@ -15,6 +15,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"driftlog/internal/format"
+	"driftlog/internal/quota"
 	"driftlog/test/known"
 )
 
@@ -91,6 +92,19 @@ func TestADenialHoldsInEverySpellingOfASubjectNewOrOld(t *testing.T) {
 			if r.withSubject(subject).Allows(Read, Topic("a")) || !r.withSubject("CN=other").Allows(Read, Topic("a")) {
 				t.Errorf("%s is not the one that a denial of %s shuts out", subject, denied)
 			}
+		}
+	}
+}
+
+func TestAQuotaHoldsInEitherSpellingOfASubject(t *testing.T) {
+	const openssl, kafka = "emailAddress=a,CN=till", "1.2.840.113549.1.9.1=#130161,CN=till"
+	var table *quota.Table
+	session := newRig(t).withSubject(openssl)
+	for i, name := range []format.QuotaName{{Kind: format.NameDefault}, {Kind: format.NameGiven, Text: openssl}, {Kind: format.NameGiven, Text: kafka}} {
+		set := format.Quota{Entity: format.QuotaEntity{User: name}, Key: quota.ProducerBytes.String(), Value: float64(i + 1)}
+		table, _ = table.With([]format.Quota{set})
+		if rate, _ := table.Find(quota.ProducerBytes, session.UserIn(table), ""); rate != set.Value {
+			t.Errorf("after %+v its rate is %v", set, rate)
 		}
 	}
 }

@@ -1,7 +1,7 @@
 // Package auth says who a client is and what it may do, by Kafka's rules.
 //
-// A [Policy] is the users, the ACLs and what the cluster asks of its nodes: a pure fold over records
-// in the catalog. A [Guard] turns a password or a certificate into a [Session], whose answers always
+// A [Policy] is the users, the ACLs, the quotas and what the cluster asks of its nodes: a pure fold over records
+// in the catalog. A [Guard] turns a password, a token or a certificate into a [Session], whose answers always
 // follow the newest policy that its node has. What no ACL allows is denied. No error from this
 // package quotes what a client sent to log in, or shows whether a user exists.
 package auth
@@ -9,12 +9,14 @@ package auth
 import (
 	"cmp"
 	"iter"
+	"slices"
 	"sync"
 	"unsafe"
 
 	"github.com/tidwall/btree"
 
 	"driftlog/internal/format"
+	"driftlog/internal/quota"
 )
 
 // A Policy never changes. Its trees share nodes with those of the policy before it, so that
@@ -23,6 +25,7 @@ type Policy struct {
 	credentials *btree.BTreeG[format.Credential]
 	acls        *btree.BTreeG[format.ACL]
 	security    format.Security
+	quotas      *quota.Table
 	bytes       int
 	// These are worked out when they are first needed, which most policies never see.
 	deniedSets func() map[string][]string
@@ -48,7 +51,11 @@ func withDerived(p *Policy) *Policy {
 
 // With returns the policy after a change. It refuses one that [Administer] would not have made.
 func (p *Policy) With(change format.AccessChange) (*Policy, error) {
-	next := withDerived(&Policy{credentials: p.credentials.Copy(), acls: p.acls.Copy(), security: p.security, bytes: p.bytes})
+	quotas, err := p.quotas.With(change.Quotas)
+	if err != nil {
+		return nil, err
+	}
+	next := withDerived(&Policy{credentials: p.credentials.Copy(), acls: p.acls.Copy(), security: p.security, quotas: quotas, bytes: p.bytes})
 	if change.Security != nil {
 		next.security = *change.Security
 	}
@@ -74,7 +81,7 @@ func (p *Policy) With(change format.AccessChange) (*Policy, error) {
 }
 
 // Bytes is about the memory that the policy takes.
-func (p *Policy) Bytes() int { return p.bytes }
+func (p *Policy) Bytes() int { return p.bytes + p.quotas.Bytes() }
 
 func credentialBytes(c format.Credential, exists bool) int {
 	if !exists {
@@ -92,7 +99,7 @@ func aclBytes(acl format.ACL, exists bool) int {
 
 // AsChange is the change that makes the policy from [EmptyPolicy].
 func (p *Policy) AsChange() format.AccessChange {
-	change := format.AccessChange{Stored: p.credentials.Items(), Granted: p.acls.Items()}
+	change := format.AccessChange{Stored: p.credentials.Items(), Granted: p.acls.Items(), Quotas: slices.SortedFunc(p.quotas.Each, quota.Compare)}
 	if p.recordsSecurity() {
 		change.Security = &p.security
 	}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/xdg-go/scram"
 
+	"driftlog/internal/audit"
 	"driftlog/internal/format"
 )
 
@@ -48,7 +49,12 @@ func (l *scramLogin) lookUp(user string) (scram.StoredCredentials, error) {
 }
 
 // step hides the library's errors, which quote the message.
-func (l *scramLogin) step(ctx context.Context, message []byte) (_ []byte, session *Session, _ error) {
+func (l *scramLogin) step(ctx context.Context, message []byte) (_ []byte, session *Session, err error) {
+	defer func() {
+		if err != nil {
+			l.guard.noteFailure(l.user, l.host, audit.ViaKafka, err)
+		}
+	}()
 	if l.challenge != "" { // so this is the proof
 		tell, err := l.guard.brake.await(ctx, l.user, l.host)
 		if err != nil {

@@ -27,6 +27,8 @@ func (p *Policy) Admits(node format.Security) error {
 		lack = "the cluster requires TLS, so pass --tls-cert and --tls-key"
 	case node.Passwords && !cluster.Passwords:
 		lack = "the cluster takes no passwords, so leave out --sasl"
+	case node.Tokens && !cluster.Tokens:
+		lack = "the cluster takes no tokens, so leave oauthbearer out of --sasl"
 	case node.Certificates && !cluster.Certificates:
 		lack = "the cluster takes no client certificates, so leave out --tls-client-ca"
 	default:

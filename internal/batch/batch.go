@@ -1,6 +1,6 @@
 // Package batch reads Kafka's record batches (magic 2), which Driftlog stores and serves as
 // the client sent them. Only the base offset and the leader epoch are changed, and the batch's
-// own checksum covers neither. A topic may ask for more: see rewrite.go and deflate.go.
+// own checksum covers neither. A topic may ask for more: see rewrite.go, deflate.go and merge.go.
 //
 //	0            8        12             16      17    21           23
 //	| base offset | length | leader epoch | magic | CRC | attributes | last offset delta |
@@ -83,20 +83,8 @@ func CountIn(runs [][]byte) (batches int) {
 
 // From skips the batches that end at or before offset.
 func From(data []byte, offset int64) []byte {
-	for b := First(data); b != nil && b.NextOffset() <= offset; b = First(data) {
-		data = data[len(b):]
+	for b, _, rest := Cut(data); b != nil && b.NextOffset() <= offset; b, _, rest = Cut(rest) {
+		data = rest
 	}
 	return data
-}
-
-// Within returns the whole batches that fit in maxBytes.
-func Within(data []byte, maxBytes int) []byte {
-	if len(data) <= maxBytes {
-		return data
-	}
-	size := 0
-	for b := First(data); b != nil && size+len(b) <= maxBytes; b = First(data[size:]) {
-		size += len(b)
-	}
-	return data[:size]
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"math/bits"
+	"slices"
 	"sync"
 
 	"github.com/klauspost/compress/gzip"
@@ -67,6 +68,10 @@ type deflater struct {
 	zstd   *zstd.Encoder
 
 	leveled leveledWriter
+
+	// These are for merges.
+	quickZstd    *zstd.Encoder
+	joined, rows []byte
 }
 
 var deflaters = sync.Pool{New: func() any { return new(deflater) }}
@@ -112,6 +117,34 @@ func (d *deflater) openFor(size int, codec Codec, level int32) io.WriteCloser {
 		encoder.ResetContentSize(&d.output, int64(size))
 	}
 	return sink
+}
+
+// compress returns a batch's header and its compressed records, in the deflater's memory, or nil if those have or seem to need more than maxBytes.
+func (d *deflater) compress(b Batch, codec Codec, level int32, maxBytes int) Batch {
+	if seemsRandom(b[HeaderBytes:]) {
+		return nil
+	}
+	d.output.bytes, d.output.maxBytes = append(d.output.bytes[:0], b[:HeaderBytes]...), maxBytes
+	if codec == Zstd && (level == 0 || level == DefaultLevels[Zstd]) {
+		// Acks wait for this. Ids and hashes have nothing to match, so literals are always coded.
+		if d.quickZstd == nil {
+			d.quickZstd, _ = zstd.NewWriter(nil, zstd.WithEncoderConcurrency(1), zstd.WithEncoderLevel(zstd.SpeedFastest),
+				zstd.WithWindowSize(MergedBytes), zstd.WithEncoderCRC(false), zstd.WithAllLitEntropyCompression(true))
+		}
+		d.output.bytes = d.quickZstd.EncodeAll(b[HeaderBytes:], d.output.bytes)
+	} else {
+		sink := d.openFor(len(b)-HeaderBytes, codec, level)
+		for some := range slices.Chunk(b[HeaderBytes:], inflateBufferBytes) {
+			_, _ = sink.Write(some) // only its output could fail it
+		}
+		if err := sink.Close(); err != nil {
+			panic("batch: a codec has failed in memory: " + err.Error())
+		}
+	}
+	if d.output.full || len(d.output.bytes) > maxBytes {
+		return nil
+	}
+	return d.output.bytes
 }
 
 func (d *deflater) recycle() {

@@ -343,8 +343,8 @@ func NotEmpty(data []byte) (stretch, rest []byte) {
 		data = data[len(b):]
 	}
 	size := 0
-	for b := First(data); b != nil && b.Count() > 0; b = First(data[size:]) {
-		size += len(b)
+	for b, _, rest := Cut(data); b != nil && b.Count() > 0; b, _, rest = Cut(rest) {
+		size = len(data) - len(rest)
 	}
 	return data[:size], data[size:]
 }

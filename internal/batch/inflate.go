@@ -31,12 +31,16 @@ const (
 	MaxInflatedBytes = 64 << 20
 	// usualInflatedBytes is more than stock clients put in a batch.
 	usualInflatedBytes = 8 << 20
+	// smallInflatedBytes take about 0.1 ms.
+	smallInflatedBytes = 64 << 10
 	inflateBufferBytes = 32 << 10
 )
 
 // A tier bounds the memory and the cores that decompression takes in the whole process. Every
 // batch starts in the usual tier. The few that outgrow it start again in the large one, one at
 // a time, so that bombs queue behind each other and not in front of honest batches.
+//
+// The small tier is apart. It has no turns, since its few callers cannot wait: see [ExamineSmall].
 type tier struct {
 	// maxBytes is the most memory that a batch gets, and maxLength how long its records may be.
 	// They may be longer than that memory, since a node with more of it may have taken the batch.
@@ -47,6 +51,7 @@ type tier struct {
 }
 
 var (
+	smallTier = tier{maxBytes: smallInflatedBytes, maxLength: smallInflatedBytes}
 	usualTier = tier{maxBytes: usualInflatedBytes, maxLength: usualInflatedBytes, turns: make(chan struct{}, runtime.GOMAXPROCS(0))}
 	largeTier = tier{maxBytes: MaxInflatedBytes, maxLength: MaxInflatedBytes, turns: make(chan struct{}, 1)}
 )
@@ -59,6 +64,18 @@ func LimitInflation(memoryBytes int64) {
 	usualTier.turns = make(chan struct{}, max(1, min(runtime.GOMAXPROCS(0), int(memoryBytes/usualInflatedBytes))))
 }
 
+// An inflation is how far a batch may be decompressed. It is no func, since all that is passed to one is allocated, even for an uncompressed batch.
+type inflation bool
+
+const anySize, onlySmall inflation = false, true
+
+func (i inflation) read(b Batch, read func(*recordReader) error) error {
+	if i == onlySmall {
+		return smallTier.read(b, read)
+	}
+	return readCompressed(b, read)
+}
+
 // readCompressed gives read the records of b. It may call it again, to start afresh.
 func readCompressed(b Batch, read func(*recordReader) error) error {
 	err := usualTier.read(b, read)
@@ -69,8 +86,10 @@ func readCompressed(b Batch, read func(*recordReader) error) error {
 }
 
 func (t *tier) read(b Batch, read func(*recordReader) error) error {
-	t.turns <- struct{}{}
-	defer func() { <-t.turns }()
+	if t.turns != nil {
+		t.turns <- struct{}{}
+		defer func() { <-t.turns }()
+	}
 
 	in, _ := t.inflaters.Get().(*inflater)
 	if in == nil || in.maxBytes != t.maxBytes {

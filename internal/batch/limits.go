@@ -16,16 +16,20 @@ const noTimestamp = -1
 type Contents struct {
 	// Keyless says that some record has no key.
 	Keyless bool
+	// PlainBytes is the size of the batch without compression.
+	PlainBytes int
 	// oldest and newest leave out the records that have no timestamp.
 	oldest, newest int64
 	// largestInflated is the largest record's length, or 0 if the batch is not compressed.
 	largestInflated int64
 }
 
-func noContents() Contents { return Contents{oldest: math.MaxInt64, newest: math.MinInt64} }
+func noContents() Contents {
+	return Contents{PlainBytes: HeaderBytes, oldest: math.MaxInt64, newest: math.MinInt64}
+}
 
 func (c *Contents) add(r outline, compressed bool) {
-	c.Keyless = c.Keyless || r.keyless
+	c.Keyless, c.PlainBytes = c.Keyless || r.keyless, HeaderBytes+int(r.end)
 	if r.timestamp != noTimestamp {
 		c.oldest, c.newest = min(c.oldest, r.timestamp), max(c.newest, r.timestamp)
 	}

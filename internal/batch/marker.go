@@ -45,8 +45,8 @@ func (b Batch) Commits() bool { return len(b) >= MarkerBytes && b[len(b)-(Marker
 // Before returns the batches that begin before an offset.
 func Before(data []byte, offset int64) []byte {
 	size := 0
-	for b := First(data); b != nil && b.BaseOffset() < offset; b = First(data[size:]) {
-		size += len(b)
+	for b, _, rest := Cut(data); b != nil && b.BaseOffset() < offset; b, _, rest = Cut(rest) {
+		size = len(data) - len(rest)
 	}
 	return data[:size]
 }
@@ -56,9 +56,8 @@ func Next(runs [][]byte, otherwise int64) int64 {
 	if len(runs) == 0 {
 		return otherwise
 	}
-	last := runs[len(runs)-1]
-	for b := First(last); b != nil; b = First(last) {
-		last, otherwise = last[len(b):], b.NextOffset()
+	for b := range All(runs[len(runs)-1]) {
+		otherwise = b.NextOffset()
 	}
 	return otherwise
 }

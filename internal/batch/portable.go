@@ -10,11 +10,11 @@ import (
 // This file has what else a producer's batch must keep to. Stored batches are not held to it, since earlier releases took more.
 
 // eachPortableRecord is eachRecord for a batch that has yet to be accepted.
-func eachPortableRecord(b Batch, visit visitor) (digest uint32, err error) {
+func eachPortableRecord(b Batch, inflate inflation, visit visitor) (digest uint32, err error) {
 	if b.Codec() == Uncompressed {
 		return eachRecord(b, visit)
 	}
-	err = readCompressed(b, func(r *recordReader) error {
+	err = inflate.read(b, func(r *recordReader) error {
 		// A node takes only what it has the memory for, however that is compressed later.
 		r.maxBytes = int64(r.inflater.maxBytes)
 		// librdkafka drops all but the first member without a word.

@@ -2,6 +2,7 @@ package batch_test
 
 import (
 	"bytes"
+	"fmt"
 	"testing"
 
 	"github.com/twmb/franz-go/pkg/kmsg"
@@ -37,4 +38,27 @@ func FuzzPreviews(f *testing.F) {
 			t.Errorf("%d previews", len(got))
 		}
 	})
+}
+
+func TestAFilterComparesWholeKeysAndEveryHeader(t *testing.T) {
+	long := bytes.Repeat([]byte("k"), batch.MaxFilterBytes)
+	records := batchtest.Events(nil, nil, nil, nil)
+	records[0].Key, records[1].Key, records[2].Key = long[1:], long, append(long, 'k')
+	records[3].Key, records[3].Headers = long, append(make([]kmsg.Header, 40), kmsg.Header{Key: "till", Value: long})
+	for codec := batch.Uncompressed; codec <= batch.Zstd; codec++ {
+		for want, filter := range map[string]batch.Filter{
+			"[1 3]": {Key: long},
+			"[3]":   {Header: &[2][]byte{[]byte("till"), long}},
+			"[]":    {Key: long, Header: &[2][]byte{[]byte("till"), long[1:]}},
+			"[0 1]": {Until: new(int64(batchtest.FirstTimestamp + 2))},
+		} {
+			var got []int64
+			for _, p := range filter.Previews(nil, batchtest.Seal(batchtest.Compress(batchtest.Draft(records...), codec)), 0, 9, 64) {
+				got = append(got, p.Offset)
+			}
+			if fmt.Sprint(got) != want {
+				t.Errorf("codec %d: got offsets %v, want %s", codec, got, want)
+			}
+		}
+	}
 }

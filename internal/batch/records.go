@@ -33,6 +33,7 @@ type recordReader struct {
 // An outline is what a walk learns of one record.
 type outline struct {
 	length, offsetDelta, timestamp int64
+	end                            int64 // its reader's position after it
 	keyless                        bool
 }
 
@@ -65,7 +66,7 @@ func (r *recordReader) walk(b Batch, visit visitor) error {
 func (r *recordReader) record() (o outline) {
 	o.length = r.varint()
 	end := r.position + o.length
-	if end > r.maxBytes {
+	if o.end = end; end > r.maxBytes {
 		r.fail(ErrInflatesTooFar)
 	}
 	r.skip(1, end) // attributes

@@ -15,8 +15,7 @@ type Event struct {
 // the given one. It may wait for its turn to decompress. It fails at a batch that takes
 // more memory to open than this node has, which one with more may have taken.
 func Search(data []byte, from, timestamp int64) (event Event, found bool, err error) {
-	for b := First(data); b != nil && !found; b = First(data) {
-		data = data[len(b):]
+	for b, _, rest := Cut(data); b != nil && !found; b, _, rest = Cut(rest) {
 		if b.NextOffset() <= from || b.MaxTimestamp() < timestamp {
 			continue
 		}
@@ -36,9 +35,7 @@ func Search(data []byte, from, timestamp int64) (event Event, found bool, err er
 // such events. It opens only a batch that the offset cuts in two.
 func MaxTimestampFrom(data []byte, from int64) int64 {
 	greatest := int64(math.MinInt64)
-	data = From(data, from)
-	for b := First(data); b != nil; b = First(data) {
-		data = data[len(b):]
+	for b := range All(From(data, from)) {
 		if b.BaseOffset() >= from {
 			greatest = max(greatest, b.MaxTimestamp())
 			continue

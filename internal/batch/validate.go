@@ -59,6 +59,24 @@ func Validate(data []byte, maxBytes int) (valid Batch, digest uint32, err error)
 
 // Examine is [Validate], and also returns the batch's [Contents].
 func Examine(data []byte, maxBytes int) (valid Batch, digest uint32, contents Contents, err error) {
+	return examine(data, maxBytes, anySize)
+}
+
+// Examined is what [Examine] returns for a batch that is valid.
+type Examined struct {
+	Batch    Batch
+	Digest   uint32
+	Contents Contents
+}
+
+// ExamineSmall is [Examine] for a caller that must not wait, and has bounded the size of data. It reports false, and soon,
+// unless the batch is valid and decompresses to little. Only Examine can then say which it is.
+func ExamineSmall(data []byte) (_ Examined, ok bool) {
+	valid, digest, contents, err := examine(data, len(data), onlySmall)
+	return Examined{valid, digest, contents}, err == nil
+}
+
+func examine(data []byte, maxBytes int, inflate inflation) (valid Batch, digest uint32, contents Contents, err error) {
 	if len(data) > magicAt && data[magicAt] != 2 {
 		return nil, 0, contents, ErrOldFormat
 	}
@@ -80,7 +98,7 @@ func Examine(data []byte, maxBytes int) (valid Batch, digest uint32, contents Co
 	}
 	contents = noContents()
 	newest, compressed := int64(math.MinInt64), b.Codec() != Uncompressed
-	digest, err = eachPortableRecord(b, func(r outline) bool {
+	digest, err = eachPortableRecord(b, inflate, func(r outline) bool {
 		newest = max(newest, r.timestamp)
 		contents.add(r, compressed)
 		return true
@@ -101,7 +119,7 @@ func TooLarge(bytes, maxBytes int) error {
 
 // Intact reports whether a batch that was once validated has not been damaged since. It does not look at the records.
 func (b Batch) Intact() bool {
-	return b[magicAt] == 2 && b.checksum() == binary.BigEndian.Uint32(b[checksumAt:]) && b.validateHeader() == nil
+	return b[magicAt] == 2 && b.CheckBytes() == nil && (b.validateHeader() == nil || b.Positioned() && b.validatePositionedHeader() == nil)
 }
 
 func (b Batch) validateHeader() error {

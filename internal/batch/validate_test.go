@@ -222,6 +222,19 @@ func TestSearchGoesByOffsetNotByTime(t *testing.T) {
 }
 
 // FuzzValidate seals what it is given, or the checksum would stop nearly every input at the door.
+func TestOnlyBatchesThatDecompressToLittleAreExaminedAtOnce(t *testing.T) {
+	for name, pack := range packings {
+		for valueBytes, small := range map[int]bool{1000: true, 60_000: true, 70_000: false, 4 << 20: false} {
+			sent := batchtest.Seal(pack(batchtest.Draft(batchtest.Events(make([]byte, valueBytes))...)))
+			_, digest, contents, err := batch.Examine(sent, noLimit)
+			got, ok := batch.ExamineSmall(sent)
+			if err != nil || ok != (small || name == "none") || ok && (got.Digest != digest || got.Contents != contents) {
+				t.Errorf("%s, %d bytes: examined at once is %v, with digest %x for %x; error %v", name, valueBytes, ok, got.Digest, digest, err)
+			}
+		}
+	}
+}
+
 func FuzzValidate(f *testing.F) {
 	for _, pack := range packings {
 		draft := pack(batchtest.Draft(varied()[0], kmsg.Record{OffsetDelta: 1, Headers: varied()[2].Headers}))
@@ -232,7 +245,10 @@ func FuzzValidate(f *testing.F) {
 
 		draft := batchtest.Draft()
 		draft.Records, draft.Attributes, draft.NumRecords, draft.LastOffsetDelta = records, attributes, count, count-1
-		b, _, err := batch.Validate(batchtest.Seal(draft), noLimit)
+		b, digest, err := batch.Validate(batchtest.Seal(draft), noLimit)
+		if small, ok := batch.ExamineSmall(batchtest.Seal(draft)); ok && (err != nil || small.Digest != digest) {
+			t.Fatalf("examined at once, it is valid with digest %x; otherwise it has %x and the error %v", small.Digest, digest, err)
+		}
 		if err != nil {
 			return
 		}
@@ -290,5 +306,16 @@ func TestSearchPassesOverNoBatchThatItCannotOpen(t *testing.T) {
 	}
 	if greatest := batch.MaxTimestampFrom(b, 101); greatest != b.MaxTimestamp() {
 		t.Errorf("the greatest timestamp is %d", greatest)
+	}
+}
+
+func TestAnUncompressedBatchIsExaminedWithoutGarbage(t *testing.T) {
+	sent := batchtest.Seal(batchtest.Draft(varied()...))
+	if allocations := testing.AllocsPerRun(100, func() {
+		if _, _, _, err := batch.Examine(sent, len(sent)); err != nil {
+			t.Fatal(err)
+		}
+	}); allocations > 0 {
+		t.Errorf("it takes %v allocations", allocations)
 	}
 }

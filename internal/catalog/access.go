@@ -24,7 +24,9 @@ func (c *Catalog) ChangePolicy(ctx context.Context, plan func(*auth.Policy) form
 		case change.Access.Empty():
 			return change, errNoChange
 		case change.Access.Security != nil:
-			return change, s.WriteVersion().Served()
+			return change, change.Access.Security.Fits(s.WriteVersion())
+		case len(change.Access.Quotas) > 0:
+			return change, s.WriteVersion().Allows(format.Quotas)
 		}
 		return change, nil
 	})
@@ -38,7 +40,8 @@ func (c *Catalog) ChangePolicy(ctx context.Context, plan func(*auth.Policy) form
 func (c *Catalog) ChangeSecurity(ctx context.Context, edit func(*format.Security) error) error {
 	return c.Change(ctx, func(s *Snapshot, _ []format.LaneID) (format.CatalogChange, error) {
 		security := s.Policy().Security()
-		return format.CatalogChange{Action: format.ChangeAccess, Access: format.AccessChange{Security: &security}}, cmp.Or(s.WriteVersion().Served(), edit(&security))
+		err := edit(&security)
+		return format.CatalogChange{Action: format.ChangeAccess, Access: format.AccessChange{Security: &security}}, cmp.Or(security.Fits(s.WriteVersion()), err)
 	})
 }
 
@@ -51,11 +54,16 @@ func (c *Catalog) ForNode(offered format.Security) *Catalog {
 	return c
 }
 
+func (c *Catalog) admits(s *Snapshot) error {
+	if c.node == nil {
+		return nil
+	}
+	return s.Admits(*c.node)
+}
+
 func (c *Catalog) propose(base *Snapshot, plans []Plan, nonce format.Nonce) (*format.CatalogSlot, []error) {
-	if c.node != nil {
-		if err := base.Admits(*c.node); err != nil {
-			return &format.CatalogSlot{}, slices.Repeat([]error{err}, len(plans))
-		}
+	if err := c.admits(base); err != nil {
+		return &format.CatalogSlot{}, slices.Repeat([]error{err}, len(plans))
 	}
 	return base.propose(plans, c.layout(), nonce, c.SlotBytes, c.MemoryBytes)
 }

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"driftlog/internal/audit"
 	"driftlog/internal/format"
 	"driftlog/internal/pause"
 	"driftlog/internal/store"
@@ -25,6 +26,8 @@ type Catalog struct {
 	SlotBytes int
 	// MemoryBytes bounds [Snapshot.Bytes] for this node's changes, unless it is 0. Set it before the first.
 	MemoryBytes int
+	// Audit has the record of each change before that is made. Set it before the first. Only tests leave it nil.
+	Audit *audit.Log
 
 	client  store.Client
 	layout  func() Layout
@@ -80,13 +83,29 @@ func (c *Catalog) Change(ctx context.Context, plan Plan) error {
 	if plan == nil {
 		return c.changes.join(ctx, nil)
 	}
-	return c.changes.join(ctx, func(s *Snapshot, lanes []format.LaneID) (format.CatalogChange, error) {
+	checked := func(s *Snapshot, lanes []format.LaneID) (format.CatalogChange, error) {
 		change, err := plan(s, lanes)
 		if err == nil {
 			err = c.overtaken(ctx, change)
 		}
 		return change, cmp.Or(pause.PermitOf(ctx).Check(), ctx.Err(), err)
-	})
+	}
+	for {
+		err := c.changeOnce(ctx, checked)
+		if !lacksRoom(err) {
+			return err
+		}
+		if err = c.makeRoom(ctx, checked, err); err != nil {
+			return err
+		}
+	}
+}
+
+func (c *Catalog) changeOnce(ctx context.Context, plan Plan) error {
+	if c.Audit == nil {
+		return c.changes.join(ctx, plan)
+	}
+	return c.changeOnRecord(ctx, plan)
 }
 
 // Check returns what Change would, and changes nothing.
@@ -100,7 +119,8 @@ func (c *Catalog) Check(ctx context.Context, plan Plan) error {
 // checkEach takes one plan at a time, since each is tried on a copy of the whole catalog.
 func (c *Catalog) checkEach(_ context.Context, plans []Plan) (outcomes []error) {
 	for _, plan := range plans {
-		_, refusals := c.propose(c.Snapshot(), []Plan{plan}, format.Nonce{})
+		s := c.Snapshot()
+		_, refusals := c.propose(s.without(s.Trash()), []Plan{plan}, format.Nonce{})
 		outcomes = append(outcomes, refusals[0])
 	}
 	return outcomes

@@ -125,9 +125,11 @@ func (s *Snapshot) Checkpoint() *format.CatalogCheckpoint {
 		Slots: s.slots, Lanes: s.lanes, Shards: s.shards, LastTopic: s.lastID, PartitionsMade: int64(s.placed),
 		DeletedBy: s.deletedBy[:], Access: s.Policy().AsChange(), Version: s.version, Overrides: s.overrides,
 	}
-	for _, id := range slices.Sorted(maps.Keys(s.byID)) {
-		t := s.byID[id]
-		c.Topics = append(c.Topics, format.CatalogTopic{ID: id, UUID: t.UUID, Name: t.Name, Lanes: t.Lanes, MadeIn: t.madeIn, Overrides: t.stored})
+	ids := slices.AppendSeq(slices.Collect(maps.Keys(s.byID)), maps.Keys(s.trash))
+	slices.Sort(ids)
+	for _, id := range ids {
+		t := s.Kept(id)
+		c.Topics = append(c.Topics, format.CatalogTopic{ID: id, UUID: t.UUID, Name: t.Name, Stay: t.Stay, Lanes: t.Lanes, MadeIn: t.madeIn, Overrides: t.stored, Makers: t.makers})
 		if t.EverCompacted {
 			c.EverCompacted = append(c.EverCompacted, id)
 		}
@@ -153,9 +155,9 @@ func foldCheckpoint(c *format.CatalogCheckpoint) (*Snapshot, error) {
 		if len(t.MadeIn) != len(t.Lanes) {
 			return nil, format.Damaged("does not say when each partition of topic %d was made", t.ID)
 		}
-		all.Changes = append(all.Changes, format.CatalogChange{
+		all.Changes = append(all.Changes, Trashing([]format.CatalogChange{{
 			Action: format.CreateTopic, Topic: t.ID, UUID: t.UUID, Name: t.Name, Lanes: t.Lanes, Overrides: t.Overrides,
-		})
+		}}, t.Stay)...)
 	}
 	s, err := new(Snapshot).With(all)
 	if err != nil {
@@ -165,13 +167,14 @@ func foldCheckpoint(c *format.CatalogCheckpoint) (*Snapshot, error) {
 		return nil, format.Damaged("is not the fold of any chain")
 	}
 	for _, t := range c.Topics {
-		s.byID[t.ID].madeIn = t.MadeIn
+		s.Kept(t.ID).madeIn = t.MadeIn
+		s.restoreMakers(s.Kept(t.ID), t.Makers)
 	}
 	for _, id := range c.EverCompacted {
-		if s.byID[id] == nil {
+		if s.Kept(id) == nil {
 			return nil, format.Damaged("says that topic %d was compacted, and does not have it", id)
 		}
-		s.byID[id].EverCompacted = true
+		s.Kept(id).EverCompacted = true
 	}
 	s.version = c.Version
 	s.slots, s.lastID, s.placed, s.deletedBy = c.Slots, c.LastTopic, int(c.PartitionsMade), [format.NameClasses]int64(c.DeletedBy)

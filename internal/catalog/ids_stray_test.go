@@ -15,7 +15,7 @@ func TestAFoldersMarkerAmongTheClaimsStopsNoProducer(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
-	if id, err := NewProducerIDs(driver.NewDriver(bucket, driver.DriverOptions{})).NewProducerID(t.Context()); id != (newest+1)*idsPerBlock {
+	if id, err := NewProducerIDs(driver.NewDriver(bucket, driver.DriverOptions{})).NewProducerID(t.Context()); id != (newest+1)*IDsPerBlock {
 		t.Errorf("the id is %d: %v", id, err)
 	}
 }

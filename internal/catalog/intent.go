@@ -56,6 +56,9 @@ func subjectOf[T comparable](name T) subject { return subject(maphash.Comparable
 
 // subjectsOf has none for the rest of a topic's life, which cannot be undone: its id is used once, and its partitions only grow.
 func subjectsOf(change format.CatalogChange) (subjects []subject) {
+	if deletes(change) || change.Action == format.RestoreTopic || change.Action == format.PurgeTopic {
+		subjects = append(subjects, subjectOf(-int64(change.Topic))) // whether it is in the trash
+	}
 	if change.Action == format.ConfigureTopic || change.Action == format.ConfigureCluster {
 		subjects = append(subjects, subjectOf(change.Topic)) // no topic has the cluster's, which is 0
 	}
@@ -64,6 +67,9 @@ func subjectsOf(change format.CatalogChange) (subjects []subject) {
 	}
 	for _, acl := range slices.Concat(change.Access.Revoked, change.Access.Granted) {
 		subjects = append(subjects, subjectOf(acl))
+	}
+	for _, q := range change.Access.Quotas {
+		subjects = append(subjects, subjectOf(q.Entity))
 	}
 	return subjects
 }

@@ -47,6 +47,7 @@ func TestAChangeThatHasWaitedUndoesNoLaterOne(t *testing.T) {
 		"a setting that is changed and changed back": {retention("10000"), []Plan{retention("10000"), retention("-1")}, ErrOvertaken},
 		"the cluster's setting":                      {partitions("2"), []Plan{partitions("3")}, ErrOvertaken},
 		"a name that has passed to another topic":    {deleteByName("payments"), []Plan{Delete(1), create("payments", 1, 100)}, ErrOvertaken},
+		"a topic that is deleted and restored":       {Trash(1, noon), []Plan{Trash(1, noon), restoreAs(1, "payments")}, ErrOvertaken},
 		"an ACL that is granted and revoked":         {grant, []Plan{grant, revoke}, ErrOvertaken},
 		"a user who is made and deleted":             {admit, []Plan{admit, forget}, ErrOvertaken},
 		"a setting beside other changes":             {retention("10000"), []Plan{create("refunds", 1, 0), Grow(1, 2), partitions("3"), grant, admit}, nil},

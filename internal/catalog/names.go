@@ -43,7 +43,7 @@ func (c *Catalog) LookBack(ctx context.Context, name string, placedSlots func(la
 		earlier := h.deletedBy
 		for _, change := range changes {
 			switch {
-			case change.Action != format.DeleteTopic:
+			case !deletes(change):
 			case change.Name == "":
 				h.deletedBy, err = c.scanForDeletion(ctx, name, h.deletedBy)
 				return h, err
@@ -61,6 +61,10 @@ func (c *Catalog) LookBack(ctx context.Context, name string, placedSlots func(la
 	return h, nil
 }
 
+func deletes(c format.CatalogChange) bool {
+	return c.Action == format.DeleteTopic || c.Action == format.TrashTopic
+}
+
 // scanForDeletion is for format 1, whose deletions have no name. It reads the first so many slots.
 func (c *Catalog) scanForDeletion(ctx context.Context, name string, count int64) (deletedBy int64, err error) {
 	var named format.TopicID // ids begin at 1
@@ -69,7 +73,7 @@ func (c *Catalog) scanForDeletion(ctx context.Context, name string, count int64)
 			for _, change := range slot.Changes {
 				if change.Action == format.CreateTopic && change.Name == name {
 					named = change.Topic
-				} else if change.Action == format.DeleteTopic && change.Topic == named {
+				} else if deletes(change) && change.Topic == named {
 					deletedBy = slot.Slot + 1
 				}
 			}
@@ -103,7 +107,7 @@ func OfEarlierNamesake(asked, current int32) bool {
 }
 
 // firstLeaderEpoch keeps a topic's leader epochs apart from those of its deleted namesakes, since a consumer knows a log only by its name
-// and epochs. It is 0 if no name of its class has been deleted. The ranges wrap around: at a lower epoch, a consumer goes by its auto.offset.reset.
+// and epochs. It is 0 if no name of its class has been deleted. The ranges wrap around, so a namesake may have had a higher one.
 func (s *Snapshot) firstLeaderEpoch(name string) int32 {
 	const ranges = 100_000
 	deletedBy := s.deletedBy[format.NameClass(name)]

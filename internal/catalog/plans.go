@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"math"
 	"regexp"
 	"slices"
 
@@ -51,15 +50,12 @@ const DefaultPartitions = -1
 func Create(name string, uuid [16]byte, partitions int32, overrides map[string]string, placedSlots func(lanes int) int64) Plan {
 	return func(s *Snapshot, lanes []format.LaneID) (format.CatalogChange, error) {
 		change := format.CatalogChange{Action: format.CreateTopic, Topic: s.lastID + 1, UUID: uuid, Name: name, Overrides: overrides}
-		switch {
-		case !IsLegalName(name):
-			return change, fmt.Errorf("%w: use 1 to 249 letters, digits, '.', '_' and '-'", ErrBadName)
-		case s.byName[name] != nil:
-			return change, fmt.Errorf("%w: %q", ErrTopicExists, name)
-		case s.lastID == math.MaxInt32:
+		err := s.AdmitName(name)
+		if err != nil {
+			return change, err
+		} else if s.lastID >= format.AuditTopicID-1 {
 			return change, fmt.Errorf("%w: the cluster has used every topic id", format.ErrTooLarge)
 		}
-		var err error
 		if change.Overrides, err = s.admitOverrides(&Topic{}, overrides); err != nil {
 			return change, err
 		}
@@ -70,11 +66,26 @@ func Create(name string, uuid [16]byte, partitions int32, overrides map[string]s
 		if err := s.spread(&change, total, lanes); err != nil {
 			return change, err
 		}
-		if deletedBy := s.deletedBy[format.NameClass(name)]; deletedBy > 0 && deletedBy > placedSlots(s.Lanes()) {
-			return change, ErrNameInUse
-		}
-		return change, nil
+		return change, s.nameSettled(name, placedSlots)
 	}
+}
+
+// AdmitName refuses a name that is illegal, or taken.
+func (s *Snapshot) AdmitName(name string) error {
+	switch {
+	case !IsLegalName(name):
+		return fmt.Errorf("%w: use 1 to 249 letters, digits, '.', '_' and '-'", ErrBadName)
+	case s.byName[name] != nil, name == format.AuditTopic:
+		return fmt.Errorf("%w: %q", ErrTopicExists, name)
+	}
+	return nil
+}
+
+func (s *Snapshot) nameSettled(name string, placedSlots func(lanes int) int64) error {
+	if deletedBy := s.deletedBy[format.NameClass(name)]; deletedBy > 0 && deletedBy > placedSlots(s.Lanes()) {
+		return ErrNameInUse
+	}
+	return nil
 }
 
 // Grow plans more partitions for a topic, up to a total.
@@ -98,7 +109,10 @@ func Configure(id format.TopicID, edit func(overrides map[string]string)) Plan {
 
 // admitOverrides returns what to store if a topic is given these in place of its own, or says why it may not have them.
 func (s *Snapshot) admitOverrides(t *Topic, given map[string]string) (stored map[string]string, err error) {
-	overrides, _, err := ReadSettings(t.Overrides, given)
+	overrides, settings, err := ReadSettings(t.Overrides, given)
+	if err == nil {
+		err = s.admitProtection(t.Settings, settings)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -116,10 +130,13 @@ func bytesOf(overrides map[string]string) (bytes int) {
 	return bytes
 }
 
-// Delete plans the end of a topic.
+// Delete plans the end of a topic, with no stay in the trash.
 func Delete(id format.TopicID) Plan {
 	return changeOf(id, format.DeleteTopic, func(s *Snapshot, t *Topic, change *format.CatalogChange, _ []format.LaneID) error {
 		change.Name, change.EarlierDeletedBy = t.Name, s.deletedBy[format.NameClass(t.Name)]
+		if t.Settings.Protected {
+			return ErrProtected
+		}
 		return nil
 	})
 }

@@ -36,7 +36,7 @@ func (c *Catalog) holds(bytes int) error {
 	if c.MemoryBytes == 0 || c.listed.Load() || bytes <= heldShares*c.MemoryBytes {
 		return nil
 	}
-	return fmt.Errorf("%w: the topics, users and ACLs take at least %.1f times their share of it; start the node with more, and delete some before you lower it again",
+	return fmt.Errorf("%w: the topics, users and ACLs take at least %.1f times their share of it; start the node with more, and delete and purge some before you lower it again",
 		ErrTooLittleMemory, float64(bytes)/float64(c.MemoryBytes))
 }
 
@@ -62,7 +62,13 @@ func weigh(name string, partitions int, overrides map[string]string) int {
 	return topicBytes + partitions*partitionBytes + len(overrides)*settingBytes + textCopies*(len(name)+bytesOf(overrides))
 }
 
-func (t *Topic) bytes() int { return weigh(t.Name, len(t.Lanes), t.stored) }
+func (t *Topic) bytes() int {
+	bytes := weigh(t.Name, len(t.Lanes), t.stored)
+	for _, maker := range t.makers {
+		bytes += textCopies * len(maker.User)
+	}
+	return bytes
+}
 
 // admit lets in any change that takes no more room, so a catalog that is too large can always be mended.
 func (s *Snapshot) admit(c format.CatalogChange) error {
@@ -77,7 +83,7 @@ func (s *Snapshot) admit(c format.CatalogChange) error {
 			growth = textCopies * (next.Bytes() - s.Policy().Bytes())
 		}
 	}
-	return s.within(s.room, growth)
+	return s.within(s.room, growth+textCopies*len(c.Maker))
 }
 
 func (s *Snapshot) within(room, growth int) error {

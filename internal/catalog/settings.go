@@ -22,32 +22,34 @@ type Settings struct {
 	MaxBatchBytes   int
 	// LogAppendTime gives events the time of their append, in place of their producer's.
 	LogAppendTime bool
-	// Recompress stores every batch in Codec, whatever its producer used.
-	Recompress bool
-	Codec      batch.Codec
-	Levels     batch.Levels
-	Records    batch.RecordLimits
+	// Compression is the topic's own: see [ClusterSettings.CompressionOf].
+	Compression Compression
+	Levels      batch.Levels
+	Records     batch.RecordLimits
 	// Deletes says that cleanup.policy has delete. Without it the retention settings count for nothing.
 	Deletes  bool
 	Cleaning archive.Cleaning
 	// RequiresIdempotence refuses every batch that has no producer id.
 	RequiresIdempotence bool
+	// Importing lets in no batch but an importer's. It also holds compaction and retention back, so that every event of the source can be compared.
+	Importing bool
+	// Protected refuses DeleteTopics, DeleteRecords, and settings that would keep fewer events.
+	Protected bool
 }
 
 // Retention is what the settings ask of a topic's packs.
 func (s Settings) Retention() archive.Retention {
 	r := archive.Retention{Millis: Unlimited, Bytes: Unlimited, Cleaning: s.Cleaning}
-	if s.Cleaning.On {
+	if s.Importing {
+		r.Cleaning = archive.Cleaning{}
+	} else if s.Cleaning.On {
 		r.Cleaning.MaxBatchBytes = s.MaxBatchBytes
 	}
-	if s.Deletes {
+	if s.Deletes && !s.Importing {
 		r.Millis, r.Bytes = s.RetentionMillis, s.RetentionBytes
 	}
 	return r
 }
-
-// RewritesBatches reports whether a batch may be stored otherwise than it was sent.
-func (s Settings) RewritesBatches() bool { return s.LogAppendTime || s.Recompress }
 
 // CheckRecords says which of the topic's limits on records a batch breaks, if any. It reads the clock only if there are some.
 func (s *Settings) CheckRecords(contents batch.Contents, now func() time.Time) error {
@@ -61,12 +63,8 @@ func (s *Settings) CheckRecords(contents batch.Contents, now func() time.Time) e
 	return limits.Check(contents, now().UnixMilli())
 }
 
-// codecs has the values of compression.type, but for "producer".
-var codecs = map[string]batch.Codec{
-	"uncompressed": batch.Uncompressed, "gzip": batch.Gzip, "snappy": batch.Snappy, "lz4": batch.LZ4, "zstd": batch.Zstd,
-}
-
-const requireIdempotence = "require.idempotence"
+// RequireIdempotence names a setting of a topic, and one of the cluster.
+const RequireIdempotence = "require.idempotence"
 
 // Unlimited switches a retention setting off.
 const Unlimited = -1
@@ -100,18 +98,18 @@ var KnownSettings = []Setting[Settings]{
 	}},
 	levelSetting("gzip", batch.Gzip),
 	levelSetting("lz4", batch.LZ4),
-	{"compression.type", "producer", "The codec that batches are stored in; producer keeps each one's own.", func(s *Settings, value string) error {
-		if s.Codec, s.Recompress = codecs[value]; !s.Recompress && value != "producer" {
-			return errors.New("want producer, uncompressed, gzip, snappy, lz4 or zstd")
-		}
-		return nil
-	}},
+	{CompressionType, "producer", "The codec that batches are stored in, which also has small ones merged; producer keeps each batch as it was sent.",
+		func(s *Settings, value string) error { return s.Compression.parse(value) }},
 	levelSetting("zstd", batch.Zstd),
 	cleaningSetting("delete.retention.ms", "86400000", "How long a tombstone stays once the values that it deletes are gone.",
 		func(c *archive.Cleaning, value string) (err error) {
 			c.TombstoneMillis, err = parseInRange(value, 0, 1<<63-1)
 			return err
 		}),
+	{Protection, "false", "Whether requests to delete the topic, to trim it or to shorten its retention are refused.", func(s *Settings, value string) error {
+		s.Protected = value == "true"
+		return nil
+	}},
 	cleaningSetting("max.compaction.lag.ms", "9223372036854775807", "After how long an event is cleaned, however short the log; a day at most.",
 		func(c *archive.Cleaning, value string) (err error) {
 			c.MaxLagMillis, err = parseInRange(value, 1, 1<<63-1)
@@ -149,7 +147,7 @@ var KnownSettings = []Setting[Settings]{
 		}),
 	// Tools expect every topic to have this one. Any value has always been accepted, so catalogs may hold any.
 	{"min.insync.replicas", "1", "Has no effect: the store does the replicating.", func(*Settings, string) error { return nil }},
-	{requireIdempotence, "false", "Whether producers without idempotence are refused, so that no retry is stored twice or out of order.",
+	{RequireIdempotence, "false", "Whether producers without idempotence are refused, so that no retry is stored twice or out of order.",
 		func(s *Settings, value string) error {
 			if s.RequiresIdempotence = strings.EqualFold(value, "true"); !s.RequiresIdempotence && !strings.EqualFold(value, "false") {
 				return errors.New("want true or false")
@@ -200,7 +198,9 @@ func limitSetting(name string, unlimited int64, doc string, limit func(*batch.Re
 
 // ParseSettings applies overrides to the defaults. A client's go through [ReadSettings] first. Its error wraps ErrBadSetting.
 func ParseSettings(overrides map[string]string) (Settings, error) {
-	return parse(KnownSettings, topicSyntax, overrides)
+	settings, err := parse(KnownSettings, topicSyntax, overrides)
+	settings.Importing = overrides[ImportLock] == "true"
+	return settings, err
 }
 
 func parse[Of any](known []Setting[Of], all map[string]syntax, overrides map[string]string) (Of, error) {

@@ -8,7 +8,7 @@ import (
 )
 
 // The first builds of format 2 take a catalog for damaged if a topic has a setting, or a value, that they do not know.
-// They may run beside this one, so such overrides are stored inside the value of one setting that they keep and never read.
+// Builds that run beside them also run beside this one, so such overrides are stored inside the value of one setting that they keep and never read.
 
 const (
 	envelopeName = "message.format.version"
@@ -21,6 +21,7 @@ var laterNames = []string{
 	"compression.gzip.level", "compression.lz4.level", "compression.zstd.level", "errors.deadletterqueue.group.enable",
 	"internal.segment.bytes", "max.decompressed.message.bytes", "message.timestamp.after.max.ms", "message.timestamp.before.max.ms",
 	"remote.copy.lag.bytes", "remote.copy.lag.ms", "remote.log.copy.disable", "remote.log.delete.on.disable",
+	ImportLock, ImportSource, Protection,
 }
 
 // equivalents has, for each value that those builds refuse, the overrides that have the same effect on them.

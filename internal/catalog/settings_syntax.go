@@ -41,6 +41,10 @@ var topicSyntax = map[string]syntax{
 	"retention.bytes":                 atLeast(math.MinInt64),
 	"retention.ms":                    atLeast(Unlimited),
 
+	Protection:   boolean,
+	ImportLock:   boolean,
+	ImportSource: matching(`[!-~]{1,600}`, "up to 600 characters of ASCII, with no spaces"),
+
 	// The rest tune Kafka's disks, replicas, tiers and share groups, which Driftlog does not have. They are only remembered.
 	"errors.deadletterqueue.group.enable":     boolean,
 	"file.delete.delay.ms":                    atLeast(0),
@@ -73,7 +77,17 @@ var topicSyntax = map[string]syntax{
 // IsTopicSetting reports whether a topic may be given a setting of this name.
 func IsTopicSetting(name string) bool { return topicSyntax[name] != nil }
 
-var clusterSyntax = map[string]syntax{createOnFirstUseName: boolean, "num.partitions": between(1, MaxPartitions)}
+var clusterSyntax = map[string]syntax{
+	AuditLogins:          boolean,
+	AuditReads:           boolean,
+	RefuseClients:        clientRules,
+	createOnFirstUseName: boolean,
+	BindProducerIDs:      boolean,
+	CompressionType:      topicSyntax[CompressionType],
+	"num.partitions":     between(1, MaxPartitions),
+	RequireIdempotence:   boolean,
+	TrashRetention:       between(0, maxTrashMillis),
+}
 
 // ReadSettings checks the overrides that a client wants in place of a topic's old ones, and returns them in their normal spelling,
 // with what they come to. Its error wraps ErrBadSetting.

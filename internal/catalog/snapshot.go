@@ -5,6 +5,11 @@
 // deleted, and what a node knows is always a prefix of the truth. An empty slot is the end, unless the store
 // has lost it: slots.go keeps a copy of each, and end.go says what else is asked.
 // Checkpoints spare a new node most of the reading, and nothing else depends on them.
+//
+// A deleted topic stays on its lanes, in the trash, where it has no name and takes only transactions' markers. Lanes drop it
+// when the catalog purges it. A restoration is a slot of the same chain, so it either comes first and finds everything, or is
+// refused (journal/undelete.md). No list of purged topics is kept: ids only rise, so a lane asks about each topic that it has
+// (journal/catalog.md).
 package catalog
 
 import (
@@ -18,7 +23,7 @@ import (
 )
 
 // A Snapshot is the fold of the catalog's first slots. It never changes, and its size depends on
-// what exists, not on what has been deleted. The zero value is the empty catalog.
+// what exists, not on what has been purged. The zero value is the empty catalog.
 type Snapshot struct {
 	slots int64
 	lanes int32
@@ -29,23 +34,32 @@ type Snapshot struct {
 	byID   map[format.TopicID]*Topic
 	byName map[string]*Topic
 	byUUID map[[16]byte]*Topic
+	// trash has the topics that are deleted, and in none of those maps. See trash.go.
+	trash map[format.TopicID]*Topic
 	// deletedBy has, for each class of names, the length of the catalog just after a topic of that
 	// class was last deleted. See names.go.
 	deletedBy [format.NameClasses]int64
 	lastID    format.TopicID
 	// placed counts the partitions ever made, so that each topic starts on the lane after the last.
 	placed int
-	// partitions counts those that exist, and overridesBytes their topics' settings.
+	// partitions counts those that exist or are in the trash, and overridesBytes their topics' settings.
 	partitions, overridesBytes int
 	// topicsBytes is their part of [Snapshot.Bytes]. room bounds that, and is set only in the copy that plans are made on.
 	topicsBytes, room int
 	policy            *auth.Policy
 	// overrides are the cluster's settings. They are nil if there are none.
 	overrides map[string]string
+	// settings are what the overrides come to, if there are any.
+	settings ClusterSettings
+	// made is by user. See makers.go.
+	made map[string]made
 }
 
 // Slots is the catalog's length.
 func (s *Snapshot) Slots() int64 { return s.slots }
+
+// Partitions is how many there are, with those in the trash.
+func (s *Snapshot) Partitions() int { return s.partitions }
 
 // Lanes is how many lanes there are.
 func (s *Snapshot) Lanes() int { return int(s.lanes) }
@@ -56,8 +70,8 @@ func (s *Snapshot) TopicByID(id format.TopicID) *Topic { return s.byID[id] }
 func (s *Snapshot) TopicByName(name string) *Topic     { return s.byName[name] }
 func (s *Snapshot) TopicByUUID(uuid [16]byte) *Topic   { return s.byUUID[uuid] }
 
-// Deleted reports whether a topic is known to be gone, rather than not known yet.
-func (s *Snapshot) Deleted(id format.TopicID) bool { return id <= s.lastID && s.byID[id] == nil }
+// Deleted reports whether a topic is known to be gone for good, rather than in the trash or not known yet.
+func (s *Snapshot) Deleted(id format.TopicID) bool { return id <= s.lastID && s.Kept(id) == nil }
 
 // Topics is in the order of their names.
 func (s *Snapshot) Topics() []*Topic {
@@ -67,16 +81,18 @@ func (s *Snapshot) Topics() []*Topic {
 // Placement is what the slots from a given one on have put on a lane, less what is deleted. It
 // drops nothing: only the lane knows which of the [Snapshot.Deleted] topics it has.
 func (s *Snapshot) Placement(lane format.LaneID, from int64) format.Placement {
-	p := format.Placement{CatalogSlots: s.slots, Version: s.version}
+	p := format.Placement{CatalogSlots: s.slots, Version: s.version, Trash: slices.Sorted(maps.Keys(s.trash))}
 	for shard, first := range s.shards {
 		if first == lane && from == 0 {
 			p.Shards = append(p.Shards, format.Shard(shard))
 		}
 	}
-	for _, t := range s.byID {
-		for i := t.Partitions() - 1; i >= 0 && t.madeIn[i] >= from; i-- {
-			if t.Lanes[i] == lane {
-				p.Add(format.Partition{Topic: t.ID, Index: i}, s.firstLeaderEpoch(t.Name))
+	for _, topics := range []map[format.TopicID]*Topic{s.byID, s.trash} {
+		for _, t := range topics {
+			for i := t.Partitions() - 1; i >= 0 && t.madeIn[i] >= from; i-- {
+				if t.Lanes[i] == lane {
+					p.Add(format.Partition{Topic: t.ID, Index: i}, s.firstLeaderEpoch(t.Name))
+				}
 			}
 		}
 	}
@@ -98,6 +114,8 @@ func (s *Snapshot) With(slots ...*format.CatalogSlot) (*Snapshot, error) {
 func (s *Snapshot) clone() *Snapshot {
 	next := *s
 	next.byID, next.byName, next.byUUID = cloneMap(s.byID), cloneMap(s.byName), cloneMap(s.byUUID)
+	next.made = cloneMap(s.made)
+	next.trash = cloneMap(s.trash)
 	return &next
 }
 
@@ -138,6 +156,10 @@ func (s *Snapshot) applyChange(c format.CatalogChange) (err error) {
 		s.version = c.Version
 	case format.ConfigureCluster:
 		return s.configureCluster(c.Overrides)
+	case format.DeleteTopic, format.TrashTopic:
+		return s.deleteTopic(c)
+	case format.RestoreTopic, format.PurgeTopic:
+		return s.leaveTrash(c)
 	case format.ChangeAccess:
 	default:
 		return s.changeTopic(c)
@@ -156,7 +178,7 @@ func (s *Snapshot) changeTopic(c format.CatalogChange) error {
 		s.lastID = c.Topic
 	case c.Action != format.CreateTopic && old != nil:
 		t = *old
-		s.topicsBytes -= old.bytes()
+		s.hide(old)
 	default:
 		return format.Damaged("makes an impossible change to topic %d", c.Topic)
 	}
@@ -165,38 +187,66 @@ func (s *Snapshot) changeTopic(c format.CatalogChange) error {
 	}
 	t.Lanes = append(slices.Clip(t.Lanes), c.Lanes...)
 	t.madeIn = slices.Concat(t.madeIn, slices.Repeat([]int64{s.slots}, len(c.Lanes)))
+	t.makers = withMaker(t.makers, c)
 	s.placed += len(c.Lanes)
-	s.partitions += len(c.Lanes)
 
-	switch c.Action {
-	case format.CreateTopic, format.ConfigureTopic:
+	if c.Action != format.GrowTopic {
 		overrides := fromStored(c.Overrides)
 		settings, err := ParseSettings(overrides)
 		if err != nil {
 			return format.Damaged("%v", err)
 		}
-		s.overridesBytes += bytesOf(c.Overrides) - bytesOf(t.stored)
 		t.stored, t.Overrides, t.Settings, t.EverCompacted = c.Overrides, overrides, settings, t.EverCompacted || settings.Cleaning.On
-	case format.DeleteTopic:
-		if c.Name != "" && (c.Name != t.Name || c.EarlierDeletedBy != s.deletedBy[format.NameClass(t.Name)]) {
-			return format.Damaged("is wrong about the name of topic %d, or the deletion before it", c.Topic)
-		}
-		delete(s.byID, t.ID)
-		delete(s.byName, t.Name)
-		delete(s.byUUID, t.UUID)
-		s.deletedBy[format.NameClass(t.Name)] = s.slots + 1
-		s.partitions -= len(t.Lanes)
-		s.overridesBytes -= bytesOf(t.stored)
-		return nil
 	}
-	s.byID[t.ID], s.byName[t.Name], s.byUUID[t.UUID] = &t, &t, &t
-	s.topicsBytes += t.bytes()
+	s.show(&t)
 	return nil
 }
 
-// Retention is unlimited for a topic that is not known, which may only be too new.
+func (s *Snapshot) deleteTopic(c format.CatalogChange) error {
+	old := s.byID[c.Topic]
+	switch {
+	case old == nil:
+		return format.Damaged("makes an impossible change to topic %d", c.Topic)
+	case old.Name == nameless:
+	case c.Name != "" && (c.Name != old.Name || c.EarlierDeletedBy != s.deletedBy[format.NameClass(old.Name)]):
+		return format.Damaged("is wrong about the name of topic %d, or the deletion before it", c.Topic)
+	default:
+		s.deletedBy[format.NameClass(old.Name)] = s.slots + 1
+	}
+	if s.hide(old); c.Action == format.TrashTopic {
+		t := *old
+		t.Name, t.Stay = c.Name, c.Stay
+		s.trash[t.ID] = &t
+		s.count(&t, 1)
+	}
+	return nil
+}
+
+// show lets clients find a topic, and hide undoes that.
+func (s *Snapshot) show(t *Topic) {
+	s.byID[t.ID], s.byName[t.Name], s.byUUID[t.UUID] = t, t, t
+	s.count(t, 1)
+	s.countMade(t, 1)
+}
+
+func (s *Snapshot) hide(t *Topic) {
+	delete(s.byID, t.ID)
+	delete(s.byName, t.Name)
+	delete(s.byUUID, t.UUID)
+	s.count(t, -1)
+	s.countMade(t, -1)
+}
+
+// count adds a topic to what all topics together have, or with a sign of -1 takes it away.
+func (s *Snapshot) count(t *Topic, sign int) {
+	s.partitions += sign * len(t.Lanes)
+	s.overridesBytes += sign * bytesOf(t.stored)
+	s.topicsBytes += sign * t.bytes()
+}
+
+// Retention is unlimited for a topic that is not known, which may only be too new. It goes on in the trash.
 func (s *Snapshot) Retention(id format.TopicID) archive.Retention {
-	topic := s.TopicByID(id)
+	topic := s.Kept(id)
 	if topic == nil {
 		return archive.Retention{Millis: Unlimited, Bytes: Unlimited}
 	}

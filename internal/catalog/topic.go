@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"errors"
+	"fmt"
 
 	"driftlog/internal/format"
 )
@@ -19,15 +20,27 @@ type Topic struct {
 	Settings Settings
 	// EverCompacted says that its offsets may have gaps, whatever its cleanup.policy is now.
 	EverCompacted bool
+	// Stay is zero unless it is in the trash.
+	Stay format.Stay
 
 	// stored are the overrides as the catalog's objects have them.
 	stored map[string]string
 	// madeIn is the catalog slot that made each partition.
 	madeIn []int64
+	// makers are the users who made them, as far as that is known.
+	makers []format.Maker
 }
 
 // Partitions is how many the topic has.
 func (t *Topic) Partitions() int32 { return int32(len(t.Lanes)) }
+
+// Label names the topic in a report, and tells one in the trash from others of its name.
+func (t *Topic) Label() string {
+	if t.Stay == (format.Stay{}) {
+		return t.Name
+	}
+	return fmt.Sprintf("%s (deleted, id %d)", t.Name, t.ID)
+}
 
 // Reasons to refuse a change. They are wrapped in a message that is meant for the user.
 var (

@@ -17,6 +17,14 @@ func (s *Snapshot) WriteVersion() format.Version {
 	return cmp.Or(s.version, format.Oldest)
 }
 
+// plannedVersion is the write version that a plan's change will have. A catalog's first slot raises it to the newest.
+func (s *Snapshot) plannedVersion() format.Version {
+	if s.slots == 0 && s.version == 0 {
+		return format.Newest
+	}
+	return s.WriteVersion()
+}
+
 // Admits says why a node of this build, with these security flags, may not serve the cluster.
 func (s *Snapshot) Admits(offered format.Security) error {
 	return cmp.Or(s.WriteVersion().Served(), s.Policy().Admits(offered))

@@ -14,6 +14,8 @@ import (
 type laneRecord struct {
 	format.Claim
 	owner format.NodeID
+	// heirs are known if the lane is this node's.
+	heirs heirs
 	// stated says that the owner has claimed the epoch itself. Otherwise we read it in the store.
 	stated bool
 	// settledAt is when clients could last be told where all that it holds is.
@@ -22,9 +24,15 @@ type laneRecord struct {
 	mayYetWin bool
 	// heldAt is when its owner was last beyond suspicion.
 	heldAt time.Duration
+	// timelyAt is when that owner was last not strained either, as far as this node could tell.
+	timelyAt time.Duration
+	// strained is the owner whose last signs said so, if any.
+	strained format.NodeID
 	// vacancy and transit are for its readers: see readers.go.
 	vacancy vacancy
 	transit placement.Lasting
+	// pace is known if the lane is this node's.
+	pace placement.Pace
 	// missedBefore is what MissedCheckpoints began at when this node last took the lane: see stale.go.
 	missedBefore uint8
 }
@@ -33,7 +41,7 @@ type laneRecord struct {
 func (c *Core) lane(id format.LaneID) *laneRecord {
 	for len(c.lanes) <= int(id) {
 		claim := format.Claim{Lane: format.LaneID(len(c.lanes)), Epoch: format.NoEpoch, Holdings: routing.UnknownHoldings}
-		c.lanes = append(c.lanes, laneRecord{Claim: claim, settledAt: c.now, heldAt: c.now})
+		c.lanes = append(c.lanes, laneRecord{Claim: claim, settledAt: c.now, heldAt: c.now, timelyAt: c.now})
 	}
 	if id < 0 {
 		return nil
@@ -56,16 +64,19 @@ func (c *Core) noteClaims(statement *format.Statement) {
 // Observed takes an open record that was read in the store.
 func (c *Core) Observed(lane format.LaneID, epoch format.Epoch, owner format.NodeID) {
 	if r := c.lane(lane); epoch > r.Epoch {
-		r.Claim = format.Claim{Lane: lane, Epoch: epoch, Load: r.Load, Holdings: r.Holdings, MissedCheckpoints: r.MissedCheckpoints}
+		r.Claim = format.Claim{Lane: lane, Epoch: epoch, Load: r.Load, Holdings: r.Holdings, MissedCheckpoints: r.MissedCheckpoints, Second: c.outlasting(r, owner)}
 		r.owner, r.stated, c.dirty = owner, false, true
 	}
 }
 
 // Own says that this node has opened an epoch, in which the lane holds this so far.
 func (c *Core) Own(lane format.LaneID, holdings *format.Holdings) {
-	c.claims[lane] = &format.Claim{Lane: lane, Epoch: holdings.AsOf.Epoch, Load: c.lane(lane).Load, Holdings: holdings}
 	r := c.lane(lane)
+	r.heirs = heirs{inherited: c.outlasting(r, c.self.ID)}
+	c.claims[lane] = &format.Claim{Lane: lane, Epoch: holdings.AsOf.Epoch, Standby: r.heirs.inherited, Load: r.Load, Holdings: holdings}
+	r.pace, c.theft.ownedAt = placement.Pace{}, c.now
 	c.fitness.TookOnWork()
+	c.balance.capacity.TookOver(c.now, c.claims[lane].Load)
 	c.inheritMissed(r)
 	c.SetWarm(lane, format.NoEpoch)
 	c.dirty = true
@@ -81,6 +92,21 @@ func (c *Core) Hold(lane format.LaneID, holdings *format.Holdings) {
 	}
 }
 
+// observeOwner goes by an owner's last signs, since a link ends before its node is given up.
+func (c *Core) observeOwner(r *laneRecord) {
+	if c.links.Has(r.owner) {
+		r.strained = r.owner * format.NodeID(oneIf(c.links.Signs(r.owner).Strained))
+	}
+	if c.held(r) && r.strained != r.owner {
+		r.timelyAt = c.now
+	}
+}
+
+// Inheritance is the last load that was stated for a lane that this node is taking, and for how long that has had no owner, or a late one.
+func (c *Core) Inheritance(lane format.LaneID) (load int64, behindFor time.Duration) {
+	return c.lane(lane).Load, c.now - c.lane(lane).timelyAt
+}
+
 // Measured takes the load of one of this node's lanes.
 func (c *Core) Measured(lane format.LaneID, load int64, steady bool) {
 	claim := c.claims[lane]
@@ -91,6 +117,9 @@ func (c *Core) Measured(lane format.LaneID, load int64, steady bool) {
 		claim.Load, claim.Steady, c.dirty = load, true, true
 	}
 }
+
+// SetPace is for one of this node's lanes.
+func (c *Core) SetPace(lane format.LaneID, pace placement.Pace) { c.lane(lane).pace = pace }
 
 // SetMoving says whether part of one of this node's lanes is frozen, to be released.
 func (c *Core) SetMoving(lane format.LaneID, moving bool) {

@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"maps"
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -51,7 +52,11 @@ type Config struct {
 	Offered func(lane format.LaneID, object []byte)
 	// Released is [roles.Ownerships.TakeRelease].
 	Released func(head []byte)
+	// Outdated is [vetting.Config.Outdated].
+	Outdated func(*format.Statement)
 	Services map[mesh.Service]mesh.Handler
+	// Crossed is told of the bytes that the node writes to peers in other zones. It must not block.
+	Crossed func(service mesh.Service, bytes int)
 }
 
 // A Cluster is the shell around a [Core]: its clock, its connections and its part of the store.
@@ -76,7 +81,7 @@ func New(config Config) (c *Cluster, err error) {
 	c = &Cluster{config: config, began: time.Now(), core: NewCore(config.Self, 0)}
 	c.view.Store(c.core.View())
 	c.vetter = vetting.New(vetting.Config{
-		Client: config.Store, Latency: func() time.Duration { return config.Store.Health().Latency }, View: c.View, Logger: config.Logger,
+		Client: config.Store, Latency: func() time.Duration { return config.Store.Health().Latency }, View: c.View, Outdated: config.Outdated, Logger: config.Logger,
 		Call: func(ctx context.Context, peer *format.Statement) (net.Conn, error) {
 			return c.Mesh.Call(ctx, peer, mesh.Vetting)
 		},
@@ -89,12 +94,29 @@ func New(config Config) (c *Cluster, err error) {
 		Connected:    func(peer format.NodeID) { c.Update(func(core *Core) { core.Connected(peer) }) },
 		Disconnected: func(peer format.NodeID) { c.Update(func(core *Core) { core.Disconnected(peer) }) },
 		Received:     c.received,
+		Wrote:        c.wrote,
 		Now:          func() time.Duration { return time.Since(c.began) },
 		SentBytes: promauto.With(config.Metrics).NewCounter(prometheus.CounterOpts{
 			Name: "driftlog_peer_sent_bytes_total", Help: "Bytes of messages to other nodes: pings, statements, and headers for standbys.",
 		}),
 	})
 	return c, err
+}
+
+func (c *Cluster) wrote(peer format.NodeID, service mesh.Service, bytes int) {
+	if c.IsFar(peer) {
+		c.config.Crossed(service, bytes)
+	}
+}
+
+// IsFar reports whether a peer is known to be in another zone.
+func (c *Cluster) IsFar(peer format.NodeID) bool {
+	if c.config.Self.Zone == "" {
+		return false
+	}
+	nodes := c.View().Nodes
+	i, found := slices.BinarySearchFunc(nodes, peer, format.CompareID)
+	return found && format.CrossesZones(c.config.Self.Zone, nodes[i].Zone)
 }
 
 // View is the newest. It takes no lock.
@@ -110,6 +132,7 @@ func (c *Cluster) Run(ctx context.Context) {
 	own := NewTasks(c.Update, c.config.CallSelf, c.config.Compute)
 	own.Client, own.Build, own.View, own.Serving = c.config.Store, c.config.Build, c.View, c.serving.Load
 	own.Logger, own.Report, own.Heeds = c.config.Logger, c.config.Report, c.vetter.Heeds
+	own.LimitsKeys = func() bool { return c.config.Store.Health().LimitsKeys }
 	tasks.Go(func() {
 		own.Listener().Run(ctx)
 		c.repeat(ctx, own.Listener())
@@ -152,7 +175,7 @@ func (c *Cluster) Update(event func(*Core)) {
 
 // Offer sends a lane's standby something for [chain.Follower.Offer].
 func (c *Cluster) Offer(id format.LaneID, object []byte) {
-	if standby := c.View().Lane(id).Role.Standby; standby != 0 {
+	for standby := range c.View().Lane(id).Role.Followers {
 		c.Mesh.Send(links.Envelope{To: standby, Message: links.Message{Lane: id, Offer: object}})
 	}
 }
@@ -173,6 +196,7 @@ func (c *Cluster) received(from format.NodeID, m links.Message) {
 	switch {
 	case len(m.Offer) > 0:
 		c.config.Offered(m.Lane, m.Offer)
+		c.Update(func(core *Core) { core.Offered(from) })
 	case len(m.Release) > 0:
 		c.config.Released(m.Release)
 	default:

@@ -19,9 +19,9 @@ import (
 
 const (
 	// TickInterval is how often the core expects Tick.
-	TickInterval = 25 * time.Millisecond
-	// replanInterval bounds how late the passing of time alone changes the view.
-	replanInterval = 4 * TickInterval
+	TickInterval = links.TickInterval
+	// replanInterval bounds how late the passing of time alone changes the view, or restInterval while the node rests.
+	replanInterval, restInterval = 4 * TickInterval, 40 * TickInterval
 )
 
 // Local is what a node knows about itself, from outside this package.
@@ -36,22 +36,29 @@ type Local struct {
 	// Serving says that some client, even a health check, has reached the node lately.
 	Serving bool
 	Clients fitness.Clients
-	// Crowding, WideClients, ShardSizes and RoomBytes are as in [format.Statement].
+	// Crowding, WideClients, Sleepers, ShardSizes, RoomBytes and Millicores are as in [format.Statement]. Carries is what [placement.Carries] gives.
 	Crowding    uint8
 	WideClients []uint32
+	Sleepers    uint64
 	ShardSizes  []format.ShardSize
 	RoomBytes   int64
+	Millicores  int64
+	Carries     int64
+	// Stolen is as in [format.Statement], before it is rounded.
+	Stolen uint8
 	// RoomForCatalog is the RoomBytes of a node whose share the catalog would just fill. Both grow with --memory alike.
 	RoomForCatalog int64
-	// Moved, Computed and Reading are as in [fitness.Work].
-	Moved             int64
-	Computed, Reading time.Duration
+	// Moved, Computed, Reading, ReadingLive, Flushing and Queued are as in [fitness.Work].
+	Moved                                            int64
+	Computed, Reading, ReadingLive, Flushing, Queued time.Duration
 	// Pressed and Refused are as in [fitness.Work].
 	Pressed, Refused bool
 	// ShortOfMemory says that what cannot be dropped leaves the tail no more than its least.
 	ShortOfMemory bool
 	// Owned has the signs of the lanes that it owns.
 	Owned []lane.Signs
+	// MaxPartitions is as in [routing.View.CannotStandBy].
+	MaxPartitions int
 }
 
 // A Core is one node's picture of the cluster, as a pure state machine. Events change it, and
@@ -73,12 +80,13 @@ type Core struct {
 	fitness           fitness.Judge
 	seating           seating
 	room              room
+	theft             theft
 	// unwilling is since when this node has wanted to be rid of its lanes, and cold since when it has been behind one that it follows.
 	unwilling, cold placement.Lasting
 
 	// dirty asks for a new plan.
 	dirty, placesStale bool
-	lastPlan           time.Duration
+	lastPlan, lastNews time.Duration
 	view               *routing.View
 }
 
@@ -113,9 +121,10 @@ func (c *Core) Leave() {
 func (c *Core) Tick(now time.Duration, local Local) []links.Envelope {
 	gap := now - c.now
 	c.now = now
-	c.dirty = c.dirty || now-c.lastPlan >= replanInterval || local.CatalogSlots != c.local.CatalogSlots
+	c.dirty = c.dirty || local.CatalogSlots != c.local.CatalogSlots || local.Sleepers != c.local.Sleepers
 	c.dirty = c.dirty || !slices.Equal(local.WideClients, c.local.WideClients) || !slices.Equal(local.ShardSizes, c.local.ShardSizes)
 	c.local = local
+	c.judgeCapacity()
 	c.nodes.Tick(now, c.view.Fitness.Delays.Link, local.Store.Latency, local.Store.Silence > c.length(store.Silent))
 	if gap > timing.Hiccup {
 		for i := range c.lanes {
@@ -129,7 +138,20 @@ func (c *Core) Tick(now time.Duration, local Local) []links.Envelope {
 	c.judge(min(gap, timing.Hiccup))
 	c.observeCheckpoints()
 	c.links.Ping(c.nodes.Digest(), c.fitness.Ping)
-	return c.Settle()
+	return c.settle(now-c.lastPlan >= replanInterval && !c.rests() || now-c.lastPlan >= restInterval)
+}
+
+// rests reports whether the passing of time is worth a plan only now and then. One costs as much as there are nodes, and
+// in a large cluster most of those have no part in any lane, and no news for long.
+func (c *Core) rests() bool {
+	hasWork := len(c.claims)+len(c.warm) > 0 || c.self.Seat.Taken
+	if len(c.view.Nodes) <= presence.SmallCluster || hasWork || c.view.Pulse || c.now-c.lastNews < c.length(presence.AlertPeriod) {
+		return false
+	}
+	is, was := c.fitness.Verdict(), c.view.Fitness
+	timely := max(is.Delays.Link, was.Delays.Link) < TickInterval && c.local.Store.Silence == 0
+	is.Delays = was.Delays
+	return timely && is == was && c.local.Crowding == c.self.Crowding
 }
 
 // Received takes a message from a peer.
@@ -155,6 +177,9 @@ func (c *Core) ReadHeartbeat(h format.Heartbeat) {
 	}
 }
 
+// Offered says that a peer has sent this node something for [chain.Follower.Offer].
+func (c *Core) Offered(from format.NodeID) { c.links.Offered(from) }
+
 // These events are for the [presence.Table] alone.
 
 func (c *Core) Connected(peer format.NodeID)    { c.nodes.Connected(peer) }
@@ -164,8 +189,13 @@ func (c *Core) Knocked()                        { c.nodes.Knocked() }
 func (c *Core) KnockLanded()                    { c.nodes.KnockLanded() }
 
 // Settle acts on the events so far, without waiting for a Tick.
-func (c *Core) Settle() []links.Envelope {
+func (c *Core) Settle() []links.Envelope { return c.settle(false) }
+
+func (c *Core) settle(due bool) []links.Envelope {
 	if c.dirty || c.nodes.Changed() {
+		due, c.lastNews = true, c.now
+	}
+	if due {
 		c.dirty, c.lastPlan = false, c.now
 		c.lane(format.LaneID(c.local.Lanes - 1))
 		c.restate()
@@ -181,7 +211,7 @@ func (c *Core) Settle() []links.Envelope {
 func (c *Core) restate() {
 	next := c.self
 	next.WideClients, next.ShardSizes = c.local.WideClients, c.local.ShardSizes
-	next.CatalogSlots = c.local.CatalogSlots
+	next.CatalogSlots, next.Sleepers = c.local.CatalogSlots, c.local.Sleepers
 	next.HangUps = c.nodes.HangUps()
 	next.Warm = slices.DeleteFunc(sortedKeys(c.warm), func(id format.LaneID) bool { return !c.isWarm(id) })
 	for _, lane := range sortedKeys(c.claims) {

@@ -139,7 +139,7 @@ func (n *network) act(node *testNode) {
 				node.Observed(lane, n.epochs[lane], owner.id)
 				node.SetWarm(lane, n.epochs[lane])
 			}
-			if owner == nil || role.Epoch == n.epochs[lane] && role.Patience.At(storeLatency) > 0 && owner.local.Store.Silence > 0 {
+			if owner == nil || role.Epoch == n.epochs[lane] && (role.Lost || role.Patience.At(storeLatency) > 0 && owner.local.Store.Silence > 0) {
 				n.epochs[lane]++
 				n.takeovers++
 				node.Own(lane, &format.Holdings{AsOf: format.Position{Epoch: n.epochs[lane]}, Shards: 1 << lane})
@@ -455,9 +455,9 @@ func FuzzMessage(f *testing.F) {
 		{Digest: 1, Statements: []*format.Statement{{ID: 2, Hears: []format.NodeID{1}, Claims: []format.Claim{{Lane: 1, Holdings: &format.Holdings{}}}}}},
 		{Lane: 1, Offer: []byte("head")},
 	} {
-		f.Add(mesh.Frame(func(e *format.Encoder) { m.Encode(e, format.Newest) }))
+		f.Add(mesh.Frame(func(e *format.Encoder) { new(links.Codec).Encode(e, m, format.Newest) }))
 	}
-	decode := func(d *format.Decoder) links.Message { return links.DecodeMessage(d, format.Newest) }
+	decode := func(d *format.Decoder) links.Message { return new(links.Codec).Decode(d, format.Newest) }
 	f.Fuzz(func(_ *testing.T, body []byte) {
 		if m, err := mesh.ReadFrame(bytes.NewReader(body), decode); err == nil {
 			core := NewCore(format.Statement{ID: 1}, 0)

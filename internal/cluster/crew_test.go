@@ -26,6 +26,12 @@ func newCrewed(t *testing.T, nodes int, loads ...int64) *crewed {
 	for range nodes {
 		n.add()
 	}
+	n.open(loads)
+	return n
+}
+
+func (n *crewed) open(loads []int64) {
+	n.loads = loads
 	n.pass(time.Second)
 	for lane := range format.LaneID(len(loads)) {
 		holdings := &format.Holdings{}
@@ -36,7 +42,6 @@ func newCrewed(t *testing.T, nodes int, loads ...int64) *crewed {
 		n.nodes[lane].Measured(lane, loads[lane], true)
 	}
 	n.pass(reseatAfter + 3*time.Second)
-	return n
 }
 
 // pass lets time go by with no takeover and no move.

@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"math/rand/v2"
@@ -23,8 +24,13 @@ type loaded struct {
 	// shares are the partitions' parts of total, which is in lanes' worths.
 	shares []float64
 	total  float64
-	// carries is the most that a node takes in, if set.
-	carries float64
+	// carries is the most that a node takes in, if set, and starved has the nodes that take less. full is what uses all of a node's processors.
+	carries, full float64
+	starved       map[*testNode]float64
+	// retries says that clients keep what is not taken in, and send it later.
+	retries bool
+	// cores are what each node has, if they say.
+	cores float64
 	// moved counts each partition's moves, and releases those of all.
 	moved    map[format.Partition]int
 	releases int
@@ -34,6 +40,10 @@ type loadedLane struct {
 	holdings *format.Holdings
 	meter    *placement.Meter
 	owner    *testNode
+	// backlog is what its clients keep, as a load that lasts for one meterStep.
+	backlog float64
+	// stalledUntil is when its clients get through to it again.
+	stalledUntil time.Duration
 	// cargo is being moved, and the next step is due at nextStep.
 	cargo    fold.Cargo
 	to       format.LaneID
@@ -63,10 +73,14 @@ func zipf(partitions int) (shares []float64) {
 }
 
 func newLoaded(t *testing.T, nodes int, shares []float64) *loaded {
+	return newWithCores(t, nodes, 0, shares)
+}
+
+func newWithCores(t *testing.T, nodes int, cores float64, shares []float64) *loaded {
 	t.Parallel()
 	n := &loaded{
 		network: &network{T: t, cuts: map[[2]format.NodeID]bool{}}, Rand: rand.New(rand.NewPCG(1, 2)),
-		shares: shares, moved: map[format.Partition]int{},
+		shares: shares, cores: cores, moved: map[format.Partition]int{},
 	}
 	for range nodes {
 		n.join()
@@ -84,7 +98,7 @@ func newLoaded(t *testing.T, nodes int, shares []float64) *loaded {
 func (n *loaded) join() {
 	node := n.add()
 	node.self.Zone = fmt.Sprint("zone-", len(n.nodes)%3)
-	node.local = Local{LaneLoad: placement.DefaultLaneLoad}
+	node.local = Local{LaneLoad: placement.DefaultLaneLoad, Carries: placement.Carries(n.cores), Millicores: int64(1000 * n.cores)}
 }
 
 func (n *loaded) pass(d time.Duration) {
@@ -121,6 +135,7 @@ func (n *loaded) serve(node *testNode, id format.LaneID) {
 			n.takeovers++
 			l.owner, l.holdings = node, n.next(id)
 			l.meter = placement.NewMeter(l.holdings, n.now)
+			l.meter.Inherit(node.Inheritance(id))
 			node.Own(id, l.holdings)
 		}
 	case routing.Keep:
@@ -133,13 +148,25 @@ func (n *loaded) serve(node *testNode, id format.LaneID) {
 
 func (n *loaded) traffic(id format.LaneID) {
 	l, segment := n.lanes[id], &format.Segment{}
-	offered, taken := n.load(l), 1.0
-	if n.carries > 0 && offered > n.carries {
-		taken = n.carries / offered
+	offered, taken, carries := n.load(l), 1.0, cmp.Or(n.starved[l.owner], n.carries)
+	if waiting := offered + l.backlog; carries > 0 && waiting > carries {
+		taken = carries / offered
+	} else if l.backlog > 0 {
+		taken = waiting / offered
 	}
-	l.owner.local.Owned = append(l.owner.local.Owned, lane.Signs{Lane: id})
+	holdsBack := carries > 0 && offered+l.backlog > carries
+	if n.now < l.stalledUntil {
+		taken, holdsBack = 0, false
+	}
+	l.owner.local.Owned = append(l.owner.local.Owned, lane.Signs{Lane: id, HoldsBack: holdsBack && n.cores > 0})
+	if n.full > 0 {
+		l.owner.local.Computed += time.Duration(min(offered*taken/n.full, 1) * float64(replanInterval))
+	}
 	if n.now%meterStep != 0 {
 		return
+	}
+	if n.retries {
+		l.backlog = max(0, l.backlog+offered*(1-taken))
 	}
 	noise := 0.95 + n.Float64()/10
 	for _, p := range l.holdings.Partitions {
@@ -147,7 +174,8 @@ func (n *loaded) traffic(id format.LaneID) {
 		segment.Runs = append(segment.Runs, format.Run{Partition: p.Partition, Bytes: int32(bytes)})
 	}
 	l.meter.Add(segment)
-	l.meter.Roll(n.now)
+	l.meter.Roll(n.now, l.owner.View().Fitness.Behind)
+	l.owner.SetPace(id, l.meter.Pace())
 	l.owner.Measured(id, l.meter.Load(), l.meter.Steady())
 }
 
@@ -275,7 +303,7 @@ func TestLanesFollowALoadUpAndDownAndAreUsedAgain(t *testing.T) {
 	}
 }
 
-func TestANewClusterBeginsAtItsCeiling(t *testing.T) {
+func TestANewClusterBeginsWithLanesForALoad(t *testing.T) {
 	for nodes, lanes := range map[int]int{1: 1, 6: 6, 24: 4} {
 		if layout := newCrewed(t, nodes).withLaneLoad().View().Layout; layout.Lanes != lanes || len(layout.Takers) != lanes {
 			t.Errorf("the first topic of %d nodes would go to %+v", nodes, layout)
@@ -323,8 +351,8 @@ func TestARestartOfAllNodesKeepsTheLanesAndSpreadsThem(t *testing.T) {
 
 func TestANodeThatComesBackFirstHandsOverAllItsSurplusAtOnce(t *testing.T) {
 	const nodes = 12
-	n := newLoaded(t, nodes, zipf(512))
-	n.total = 20
+	n := newWithCores(t, nodes, 1, zipf(512))
+	n.total = 30
 	n.pass(time.Minute)
 	for _, node := range n.nodes {
 		node.stopped = true
@@ -352,9 +380,9 @@ func TestANodeThatComesBackFirstHandsOverAllItsSurplusAtOnce(t *testing.T) {
 	}
 }
 
-func TestNodesThatAreAddedUnderLoadMergeNoLane(t *testing.T) {
-	n := newLoaded(t, 12, zipf(512))
-	n.total = 20
+func TestNodesThatAreAddedUnderLoadNeitherMergeNorOpenALane(t *testing.T) {
+	n := newWithCores(t, 12, 1, zipf(512))
+	n.total = 25
 	n.pass(time.Minute)
 	n.wantBusy(12, 12)
 	n.wantStill(func() {
@@ -365,7 +393,7 @@ func TestNodesThatAreAddedUnderLoadMergeNoLane(t *testing.T) {
 	})
 }
 
-func TestAtTheCeilingLanesAreStillEvenedByLoad(t *testing.T) {
+func TestWithALaneOnEachNodeTheyAreStillEvenedByLoad(t *testing.T) {
 	shares := slices.Repeat([]float64{1.0 / 256}, 256)
 	n := newLoaded(t, 4, shares)
 	n.total = 20
@@ -383,7 +411,7 @@ func TestIdlePartitionsOpenNoLane(t *testing.T) {
 }
 
 func TestAQuarterOfKestrelKeepsFourLanesWhileNodesFail(t *testing.T) {
-	n := newLoaded(t, 24, zipf(512))
+	n := newWithCores(t, 24, 4, zipf(512))
 	n.total = 30
 	n.pass(30 * time.Second)
 	n.wantBusy(4, 4)

@@ -16,13 +16,15 @@ import (
 func (c *Core) judge(awake time.Duration) {
 	work := fitness.Work{
 		Awake: awake, Overdue: max(0, awake-TickInterval), Store: c.local.Store, Moved: c.local.Moved, Computed: c.local.Computed,
-		Clients: c.local.Clients, Ready: c.self.Condition == format.Ready, Named: c.isNamed(), Owns: len(c.claims) > 0,
-		Pressed: c.local.Pressed, Reading: max(c.local.Reading, c.coldFor()), Refused: c.local.Refused,
+		Clients: c.local.Clients, Ready: c.self.Condition == format.Ready, Named: c.isNamed(), Owns: worksAsOwner(len(c.claims), c.self.Seat),
+		Pressed: c.local.Pressed, Queued: c.local.Queued, Refused: c.local.Refused,
+		Reading: max(c.local.Reading, c.local.ReadingLive, c.coldFor()), ReadingLive: c.local.ReadingLive, Flushing: c.local.Flushing,
 	}
 	if heard := work.Clients.Heard; heard != "" {
 		c.links.Send(links.Everyone, links.Message{Heard: heard})
 	}
 	for _, claim := range c.claims {
+		work.Committing += c.lanes[claim.Lane].pace.Committing
 		work.Coordinates = work.Coordinates || claim.Holdings.Shards != 0
 	}
 	var oldest lane.Signs
@@ -45,8 +47,11 @@ func (c *Core) judge(awake time.Duration) {
 	c.dirty = c.dirty || verdict.Storeless != c.view.Fitness.Storeless || verdict.Silent != c.view.Fitness.Silent || verdict.Probe != c.view.Fitness.Probe // writers are
 }
 
+// worksAsOwner is false of a node with a seat. Its lanes have no partitions, so it is judged as the member that it is.
+func worksAsOwner(lanes int, seat format.Seat) bool { return lanes > 0 && !seat.Taken }
+
 func (c *Core) company() fitness.Company {
-	company, seat := fitness.Company{Nodes: len(c.view.Nodes)}, c.self.Seat
+	company, seat := fitness.Company{Nodes: len(c.view.Nodes), Heir: c.heir()}, c.self.Seat
 	for _, m := range c.view.Nodes {
 		switch {
 		case m.ID == c.self.ID:
@@ -63,7 +68,7 @@ func (c *Core) company() fitness.Company {
 	for _, m := range c.nodes.Neighbours() {
 		if m.Condition == format.Ready || c.yieldsToUs(m.Statement) {
 			company.Neighbours = append(company.Neighbours, fitness.Neighbour{
-				Signs: c.links.Signs(m.ID), Owns: len(m.Claims) > 0,
+				Signs: c.links.Signs(m.ID), Owns: worksAsOwner(len(m.Claims), m.Seat),
 				Leads: seat.Taken && c.lane(seat.Lane).owner == m.ID, Follows: m.Seat.Taken && c.claims[m.Seat.Lane] != nil,
 			})
 		}
@@ -71,12 +76,31 @@ func (c *Core) company() fitness.Company {
 	return company
 }
 
+// heir is the least of those that stand by for this node's busy lanes.
+func (c *Core) heir() fitness.Heir {
+	least, some := fitness.Reserve, false
+	for id, claim := range c.claims {
+		if claim.Holdings.Empty() {
+			continue
+		}
+		m := c.nodes.Node(claim.Standby)
+		if m == nil || !c.canRelieve(m) || !slices.Contains(m.Warm, id) {
+			return fitness.NoHeir
+		}
+		if some = true; m != c.reserveOf(id) {
+			least = fitness.Standby
+		}
+	}
+	return least * fitness.Heir(oneIf(some))
+}
+
 // coldFor is how long this node has been trying to catch up with some lane.
 func (c *Core) coldFor() time.Duration {
 	cold := false
 	for i, route := range c.view.Lanes {
 		action := route.Role.Action
-		cold = cold || (action == routing.Follow || action == routing.Watch || action == routing.Take) && !c.isWarm(format.LaneID(i))
+		cold = cold || (action == routing.Follow || action == routing.Watch || action == routing.Take) && !c.isWarm(format.LaneID(i)) &&
+			!c.view.CannotStandBy(format.LaneID(i), c.local.MaxPartitions)
 	}
 	if !c.cold.Has(cold, c.now, 0) {
 		return 0

@@ -14,8 +14,8 @@ func TestOnlyAnOwnerThatIsLostAloneAndWasOnTimeGetsLessPatience(t *testing.T) {
 		hangsUp, behind, hasCompany bool
 		want                        routing.Role
 	}{
-		"killed":              {hangsUp: true, want: routing.Role{Action: routing.Take}},
-		"frozen":              {want: routing.Role{Action: routing.Watch, Patience: ShortPatience, Fading: true}},
+		"killed":              {hangsUp: true, want: routing.Role{Action: routing.Take, Lost: true}},
+		"frozen":              {want: routing.Role{Action: routing.Watch, Patience: ShortPatience}},
 		"busy":                {behind: true, want: routing.Role{Action: routing.Watch, Patience: LongPatience}},
 		"busy, and hangs up":  {behind: true, hangsUp: true, want: routing.Role{Action: routing.Watch, Patience: ShortPatience}},
 		"across a split":      {hasCompany: true, want: routing.Role{Action: routing.Watch, Patience: LongPatience}},
@@ -58,6 +58,23 @@ func TestANodeThatStartsAgainIsNotSilentToThoseThatMissedItsHangingUp(t *testing
 	again.self.Broker = broker
 	if n.run(time.Second); slices.Contains(witness.View().Silent, broker) {
 		t.Error("its clients would be sent to aliases")
+	}
+}
+
+// A node that has just started knows the first process only by its heartbeat, and so has not seen it hang up.
+func TestANodeThatIsKilledAgainIsNotSilentForItsFirstProcess(t *testing.T) {
+	n := newNetwork(t, 3)
+	first, witness := n.nodes[0], n.nodes[1]
+	first.stopped = true
+	n.run(time.Second)
+	second := n.addAs(first.View().Self.Broker)
+	n.run(2 * time.Second)
+	second.stopped = true
+	for _, node := range n.running() {
+		node.Disconnected(second.id)
+	}
+	if n.run(time.Second); len(witness.View().Silent) > 0 {
+		t.Error("its clients would keep aliases, as if it were frozen")
 	}
 }
 

@@ -1,11 +1,12 @@
 package cluster
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
 	"driftlog/internal/cluster/fitness"
+	"driftlog/internal/cluster/links"
+	"driftlog/internal/cluster/placement"
 	"driftlog/internal/cluster/presence"
 	"driftlog/internal/cluster/routing"
 	"driftlog/internal/format"
@@ -30,24 +31,23 @@ func (c *Core) decide() {
 	c.judgeRoom()
 	verdict := c.fitness.Verdict()
 	c.self.Condition, c.self.Unvisited, c.self.Shut = c.condition(verdict), verdict.Unvisited, verdict.Shut
-	c.self.Crowding = c.local.Crowding
+	c.judgeTheft()
+	c.self.Crowding = max(c.local.Crowding, c.theft.shed)
 	warmUp, unwilling := map[format.Condition]time.Duration{
 		format.Leaving: LeaveWithin / 2, format.Yielding: 0, format.Stuck: 0, format.Slow: 0,
 	}[c.self.Condition]
 	overdue := c.unwilling.Has(unwilling, c.now, warmUp)
 	for _, id := range sortedKeys(c.claims) {
 		claim := c.claims[id]
-		if !claim.HandingOver && !c.canStandBy(claim.Standby) {
-			// With nobody in reach it may be we who are cut off, and the old standby is the one that is warm.
-			claim.Standby = cmp.Or(c.chooseStandby(), claim.Standby)
-		}
-		if !unwilling {
-			c.chooseHeir(claim)
-		}
+		c.keepStandby(claim, unwilling)
 		worthWaiting := c.canStandBy(claim.Standby) && !slices.Contains(c.nodes.Node(claim.Standby).Warm, id)
 		claim.HandingOver = claim.HandingOver || overdue || unwilling && !worthWaiting
 	}
 	c.rebalance()
+	c.relieve()
+	for _, id := range sortedKeys(c.claims) {
+		c.keepSecond(c.claims[id])
+	}
 	c.takeSeat()
 }
 
@@ -68,42 +68,23 @@ func (c *Core) condition(verdict fitness.Verdict) format.Condition {
 	return verdict.Condition
 }
 
-func (c *Core) canStandBy(id format.NodeID) bool {
-	return slices.ContainsFunc(c.possibleStandbys(), func(m *presence.Node) bool { return m.ID == id })
-}
-
-func (c *Core) possibleStandbys() []*presence.Node {
-	return slices.DeleteFunc(c.nodes.Neighbours(), func(m *presence.Node) bool { return m.Condition != format.Ready })
-}
-
 // able are the nodes that can take a lane or a seat, in the order of their ids.
-func (c *Core) able() (able []*presence.Node) {
+func (c *Core) able() []*presence.Node {
+	able := make([]*presence.Node, 0, len(c.nodes.All()))
 	for _, m := range c.nodes.All() {
-		if m.Reachable && m.Condition == format.Ready {
+		if isAble(m) {
 			able = append(able, m)
 		}
 	}
 	return able
 }
 
-// chooseStandby prefers the neighbour with the least to do, then the next after us by id, so
-// that nodes which choose at the same moment choose differently.
-func (c *Core) chooseStandby() format.NodeID {
-	load := map[format.NodeID]int{}
-	for _, r := range c.lanes {
-		if own := c.claims[r.Lane]; own != nil {
-			r.Standby = own.Standby
-		}
-		load[r.owner]++
-		load[r.Standby]++
+// successors are for the lanes that are not held.
+func (c *Core) successors(snapshot *placement.Snapshot) map[format.LaneID]format.NodeID {
+	for i := range c.lanes {
+		snapshot.Lanes[i].Standby = c.heirOf(&c.lanes[i].Claim)
 	}
-	candidates := slices.DeleteFunc(c.possibleStandbys(), func(m *presence.Node) bool { return !c.links.Fresh(m.ID) })
-	if len(candidates) == 0 {
-		return 0
-	}
-	return slices.MinFunc(candidates, func(a, b *presence.Node) int {
-		return cmp.Or(cmp.Compare(load[a.ID], load[b.ID]), cmp.Compare(a.ID-c.self.ID, b.ID-c.self.ID))
-	}).ID
+	return snapshot.Successors(c.nodes.Lonely())
 }
 
 // claimed reports whether a lane's owner, by its newest statement, still has it.
@@ -116,7 +97,13 @@ func (c *Core) claimed(r *laneRecord) bool {
 
 // held reports whether a lane's owner is beyond suspicion.
 func (c *Core) held(r *laneRecord) bool {
-	return c.claimed(r) && c.nodes.Node(r.owner).Reachable && c.nodes.Node(r.owner).Condition != format.Storeless
+	return c.claimed(r) && c.nodes.Node(r.owner).Reachable && c.nodes.Node(r.owner).Condition != format.Storeless && !c.forsaken(r)
+}
+
+// forsaken reports whether a follower need not wait for the last of an owner's neighbours to lose it.
+func (c *Core) forsaken(r *laneRecord) bool {
+	owner := c.nodes.Node(r.owner)
+	return r.isFollowedBy(c.self.ID) && c.links.Overdue(r.owner) && c.claimed(r) && !owner.Behind && c.nodes.LostByAllButOne(owner)
 }
 
 // rescues reports whether this node is to act as a lane's successor because no other has. Nodes may
@@ -141,8 +128,8 @@ func (c *Core) role(r *laneRecord, successor format.NodeID) routing.Role {
 	}
 	owner := c.nodes.Node(r.owner)
 	switch {
-	case successor != c.self.ID && r.Standby == c.self.ID && !c.leaving && !c.room.lacking:
-		return routing.Role{Action: routing.Follow, Epoch: r.Epoch, Fading: c.fades(owner)}
+	case successor != c.self.ID && r.isFollowedBy(c.self.ID) && !c.leaving && !c.room.lacking:
+		return routing.Role{Action: routing.Follow, Epoch: r.Epoch, Missed: c.links.Has(r.owner) && !c.links.Fresh(r.owner) && !r.Holdings.Empty()}
 	case successor != c.self.ID:
 		return routing.Role{}
 	case r.stated && owner != nil && !c.claimed(r):
@@ -150,20 +137,30 @@ func (c *Core) role(r *laneRecord, successor format.NodeID) routing.Role {
 	case !c.nodes.ExpectsUs(owner):
 		return routing.Role{Action: routing.Watch, Epoch: r.Epoch}
 	case owner != nil && owner.HungUp && !owner.Behind && c.nodes.LostAlone(owner):
-		return routing.Role{Action: routing.Take, Epoch: r.Epoch}
+		return routing.Role{Action: routing.Take, Epoch: r.Epoch, Lost: true}
 	case r.Holdings != routing.UnknownHoldings && r.Holdings.Empty() && !c.hasArrival(r):
 		return routing.Role{Action: routing.Watch, Epoch: r.Epoch, Patience: emptyPatience}
+	case c.forsaken(r):
+		return routing.Role{Action: routing.Take, Epoch: r.Epoch, Lost: true}
 	case owner != nil && (owner.HungUp || owner.Reachable && r.stated):
 		return routing.Role{Action: routing.Watch, Epoch: r.Epoch, Patience: ShortPatience}
 	case owner != nil && !owner.Behind && c.nodes.LostAlone(owner):
-		return routing.Role{Action: routing.Watch, Epoch: r.Epoch, Patience: ShortPatience, Fading: true}
+		return c.roleOnSuspicion(r)
 	}
 	return routing.Role{Action: routing.Watch, Epoch: r.Epoch, Patience: LongPatience}
 }
 
-// fades reports whether an owner that was on time has stopped being heard here. Other nodes may not have given it up yet.
-func (c *Core) fades(owner *presence.Node) bool {
-	return owner != nil && !owner.Behind && !owner.HungUp && owner.Reachable && (!c.links.Has(owner.ID) || !c.links.Fresh(owner.ID))
+// roleOnSuspicion is for an owner that was on time, and has fallen silent to all its neighbours. If it lives, it has stalled or is about to yield.
+// Its standby knows how punctual it was, and so does not ask the chain. A takeover is safe at any time: see journal/suspicion.md.
+func (c *Core) roleOnSuspicion(r *laneRecord) routing.Role {
+	timesSilence := r.isFollowedBy(c.self.ID) && c.claimed(r) && !c.links.Has(r.owner) && c.links.Quiet(r.owner) < links.WireSilence
+	switch {
+	case timesSilence && c.links.Overdue(r.owner):
+		return routing.Role{Action: routing.Take, Epoch: r.Epoch, Lost: true}
+	case timesSilence && c.isWarm(r.Lane): // a look at the chain might be under way when the time is up
+		return routing.Role{Action: routing.Follow, Epoch: r.Epoch}
+	}
+	return routing.Role{Action: routing.Watch, Epoch: r.Epoch, Patience: ShortPatience}
 }
 
 // hasArrival reports whether a release waits for a lane to adopt it. Its readers wait too, so the
@@ -178,11 +175,14 @@ func (r *laneRecord) awaits(to *laneRecord) bool {
 }
 
 func (c *Core) ownersRole(r *laneRecord, claim *format.Claim) routing.Role {
-	role := routing.Role{Action: routing.Keep, Epoch: claim.Epoch, Standby: claim.Standby}
+	role := routing.Role{Action: routing.Keep, Epoch: claim.Epoch, Standby: claim.Standby, Inherited: r.heirs.inherited}
+	if !claim.HandingOver { // whoever is sent the seal takes the lane
+		role.Second = claim.Second
+	}
 	switch {
 	case r.Epoch > claim.Epoch || c.fitness.Verdict().Storeless && c.local.Store.Silence > c.length(store.GiveUp),
 		claim.HandingOver && c.fitness.Verdict().Stuck,
-		c.self.Condition == format.Slow && c.now-c.unwilling.Since >= slowHandOver:
+		c.self.Condition == format.Slow && (c.now-c.unwilling.Since >= slowHandOver || c.fitness.Verdict().Far):
 		role.Action = routing.Abandon
 	case claim.HandingOver:
 		role.Action = routing.HandOver

@@ -18,10 +18,11 @@ func (c *Core) plan() *routing.View {
 	v := &routing.View{Self: c.nodes.Self(), Able: len(snapshot.Nodes), Open: c.balance.Open, Places: c.places(), Fitness: c.fitness.Verdict()}
 	v.LacksRoom = c.room.lacking
 	v.Layout.Lanes, v.Layout.Takers = snapshot.Layout(c.balance.Orders)
+	v.Shares, v.OwnLanes = snapshot.Allowance()
 	if c.view != nil {
 		v.Serial = c.view.Serial + 1
 	}
-	successors := snapshot.Successors(c.nodes.Lonely())
+	successors := c.successors(snapshot)
 	c.planLanes(v, successors)
 	v.Nodes, v.Unreachable = c.nodes.ByReach()
 	v.Beating, v.Joined = c.nodes.Beating(v.Unreachable), c.nodes.Joined()
@@ -40,7 +41,7 @@ func (c *Core) plan() *routing.View {
 			}
 		} else if c.nodes.Alive(m) && m.Condition != format.Leaving && (m.Reachable || m.Condition == format.Ready) {
 			v.Brokers = append(v.Brokers, m.Statement)
-		} else if m.Condition != format.Leaving && !m.HungUp && !c.nodes.Replaced(m) {
+		} else if m.Condition != format.Leaving && !m.HungUp && !m.Succeeded && !c.nodes.Replaced(m) {
 			v.Silent = append(v.Silent, m.Broker)
 		}
 	}
@@ -53,7 +54,7 @@ func (c *Core) plan() *routing.View {
 	}
 	slices.SortStableFunc(v.Brokers, func(a, b *format.Statement) int { return cmp.Compare(a.Broker, b.Broker) })
 	v.Brokers = slices.CompactFunc(v.Brokers, func(a, b *format.Statement) bool { return a.Broker == b.Broker })
-	v.Alert, v.Knock, v.Dial = c.nodes.Alert(), c.nodes.KnockDue(), c.peersToDial(v)
+	v.Alert, v.Pulse, v.Knock, v.Dial = c.nodes.Alert(), c.nodes.MayBeWatched(), c.nodes.KnockDue(), c.peersToDial(v)
 	return v
 }
 
@@ -61,6 +62,7 @@ func (c *Core) planLanes(v *routing.View, successors map[format.LaneID]format.No
 	var watched []*presence.Node
 	for i := range c.lanes {
 		r := &c.lanes[i]
+		c.observeOwner(r)
 		if c.rescues(r) {
 			successors[r.Lane] = c.self.ID
 		}
@@ -94,16 +96,16 @@ func (c *Core) planChanges(v *routing.View) {
 
 // places is shared between views until some lane's holdings change. Of two lanes that are said
 // to hold a partition, the one with the lower leader epoch has released it.
-func (c *Core) places() map[format.Partition]routing.Place {
+func (c *Core) places() routing.Places {
 	if !c.placesStale && c.view != nil {
 		return c.view.Places
 	}
 	c.placesStale = false
-	places := map[format.Partition]routing.Place{}
+	places := routing.Places{}
 	for _, r := range c.lanes {
 		for _, p := range r.Holdings.Partitions {
-			if other, known := places[p.Partition]; !known || other.LeaderEpoch < p.LeaderEpoch {
-				places[p.Partition] = routing.Place{Lane: r.Lane, LeaderEpoch: p.LeaderEpoch}
+			if other, known := places.Of(p.Partition); !known || other.LeaderEpoch < p.LeaderEpoch {
+				places.Set(p.Partition, routing.Place{Lane: r.Lane, LeaderEpoch: p.LeaderEpoch})
 			}
 		}
 	}
@@ -115,7 +117,7 @@ func (c *Core) places() map[format.Partition]routing.Place {
 func (c *Core) peersToDial(v *routing.View) []*format.Statement {
 	dial := c.nodes.ToDial(v.Nodes, v.Unreachable)
 	for _, claim := range v.Self.Claims {
-		for _, heir := range []*presence.Node{c.nodes.Node(claim.Standby), c.reserveOf(claim.Lane)} {
+		for _, heir := range []*presence.Node{c.nodes.Node(claim.Standby), c.nodes.Node(claim.Second), c.reserveOf(claim.Lane)} {
 			if heir != nil {
 				dial = append(dial, heir.Statement)
 			}
@@ -123,6 +125,11 @@ func (c *Core) peersToDial(v *routing.View) []*format.Statement {
 	}
 	if seat := v.Self.Seat; seat.Taken && v.Lane(seat.Lane).Owner != nil {
 		dial = append(dial, v.Lane(seat.Lane).Owner)
+	} else if seat.Taken {
+		// The link is then up by the time that the heir has the lane, and the news needs no flood.
+		if heir := c.nodes.Node(c.heirOf(&c.lane(seat.Lane).Claim)); isAble(heir) && heir.ID != c.self.ID {
+			dial = append(dial, heir.Statement)
+		}
 	}
 	for _, receiver := range c.balance.receivers {
 		dial = append(dial, receiver.Statement)

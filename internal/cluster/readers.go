@@ -102,7 +102,7 @@ func (c *Core) handedOver(was format.NodeID) bool {
 // unnoticed is how long an owner that has just been given up has probably served no reader.
 func (c *Core) unnoticed(r *laneRecord) time.Duration {
 	if owner := c.nodes.Node(r.owner); c.claimed(r) && !owner.Reachable && !owner.HungUp {
-		return links.Silence
+		return min(c.links.Quiet(r.owner), links.Silence)
 	}
 	return 0
 }
@@ -135,14 +135,14 @@ func (c *Core) reader(v *routing.View, r *laneRecord, successor format.NodeID) *
 }
 
 // keepReleased adds the partitions that are between lanes, at the lane that they left.
-func (c *Core) keepReleased(places map[format.Partition]routing.Place) {
+func (c *Core) keepReleased(places routing.Places) {
 	if c.view == nil || !slices.ContainsFunc(c.lanes, func(r laneRecord) bool { return r.Holdings.Moves.Outgoing != nil }) {
 		return
 	}
-	for p, place := range c.view.Places {
-		if _, held := places[p]; !held && c.lanes[place.Lane].Holdings.Moves.Outgoing != nil {
+	for p, place := range c.view.Places.All() {
+		if _, held := places.Of(p); !held && c.lanes[place.Lane].Holdings.Moves.Outgoing != nil {
 			place.Released = true
-			places[p] = place
+			places.Set(p, place)
 		}
 	}
 }

@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -79,6 +80,14 @@ func TestAMemberBecomesTheReserveIfNoNodeComes(t *testing.T) {
 	n.wantMembers(3, 4, 4, 4)
 }
 
+func TestTheLastRowsReserveStandsByForTheOddLanesToo(t *testing.T) {
+	t.Parallel()
+	n := newCrewed(t, 24, slices.Repeat([]int64{40 << 20}, lanesPerReserve+1)...)
+	if n.pass(unseatAfter); n.wantReserve() != n.standbyOf(lanesPerReserve) {
+		t.Error("a member stands by for the fifth lane")
+	}
+}
+
 func TestNoReserveIsKeptWhileOwnersWouldHaveToServeClients(t *testing.T) {
 	n := newRow(t, 16)
 	n.wantMembers(3, 3, 3, 3)
@@ -103,4 +112,46 @@ func TestAReserveThatIsShortOfMemoryTakesASeat(t *testing.T) {
 	n.wantReserve().local.ShortOfMemory = true
 	n.pass(time.Second)
 	n.wantMembersToStandBy()
+}
+
+func TestALaneWhoseCrewIsInOneZoneHasAStandbyOutsideIt(t *testing.T) {
+	t.Parallel()
+	const lanes = 6
+	n := newCrewed(t, 0)
+	for i := range 2 * lanes {
+		n.add().self.Zone = fmt.Sprint(oneIf(i%3 == 1)) // too few are in the second for each crew to have one
+	}
+	n.open(slices.Repeat([]int64{40 << 20}, lanes))
+	inOneZone := 0
+	for lane := range format.LaneID(lanes) {
+		owner := n.nodes[lane]
+		if inOneZone += oneIf(owner.View().Lanes[lane].Crew[0].Zone == owner.self.Zone); n.standbyOf(lane).self.Zone == owner.self.Zone {
+			t.Errorf("lane %d's standby is in its owner's zone", lane)
+		}
+	}
+	if inOneZone == 0 {
+		t.Error("no crew is in one zone, so nothing is tested")
+	}
+}
+
+func TestAStandbyIsInAnotherZoneThanItsOwnerAndStaysPut(t *testing.T) {
+	t.Parallel()
+	n := newCrewed(t, 0)
+	for i := range 42 {
+		n.add().self.Zone = fmt.Sprint(i % 3)
+	}
+	n.open(slices.Repeat([]int64{40 << 20}, 2*lanesPerReserve))
+	n.pass(unseatAfter)
+	var standbys []*testNode
+	for lane := range format.LaneID(2 * lanesPerReserve) {
+		standbys = append(standbys, n.standbyOf(lane))
+	}
+	for range 40 {
+		n.pass(TickInterval)
+		for lane, standby := range standbys {
+			if standby.self.Zone == n.nodes[lane].self.Zone || n.standbyOf(format.LaneID(lane)) != standby {
+				t.Fatalf("lane %d's standby is in its owner's zone, or has changed", lane)
+			}
+		}
+	}
 }

@@ -15,8 +15,8 @@ import (
 // It needs witnesses, as an ill node does: half of the nodes that work must have more room, and enough. So the largest
 // never yields, and the others come back when no such node is left. Groups are then served, whatever that takes.
 
-// overfill is how many times its room a node can hold, by what its tail gives up.
-const overfill = 2
+// Overfill is how many times its room a node can hold, by what its tail gives up.
+const Overfill = 2
 
 // room is what a node knows of the cluster's groups.
 type room struct {
@@ -30,7 +30,7 @@ func (c *Core) judgeRoom() {
 		return
 	}
 	c.self.RoomBytes = c.local.RoomBytes
-	taken, limit := max(c.groupBytes(), c.local.RoomForCatalog), overfill*c.self.RoomBytes
+	taken, limit := max(c.groupBytes(), c.local.RoomForCatalog), Overfill*c.self.RoomBytes
 	if c.room.lacking { // or groups that come and go would move its lanes each time
 		limit = c.self.RoomBytes
 	}
@@ -71,7 +71,7 @@ func (c *Core) othersHold(bytes int64) bool {
 }
 
 func (c *Core) holds(m *presence.Node, bytes int64) bool {
-	return m.RoomBytes > c.self.RoomBytes && m.RoomBytes >= bytes/overfill && !m.Unvisited
+	return m.RoomBytes > c.self.RoomBytes && m.RoomBytes >= bytes/Overfill && !m.Unvisited
 }
 
 // heldBeyondReach keeps a node out when it is the one that is cut off. A holder that is alone does not count: it has no

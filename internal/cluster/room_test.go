@@ -89,10 +89,10 @@ func TestSmallNodesYieldOnceTheGroupsOutgrowThemAndComeBackWhenThoseFit(t *testi
 	for _, each := range []int{1, 2, 4} {
 		n := newRoomyNetwork(t, slices.Concat(slices.Repeat([]int64{largeRoom}, each), slices.Repeat([]int64{smallRoom}, each))...)
 		large, small := n.nodes[:each], n.nodes[each:]
-		n.runWithGroups(5*time.Second, overfill*smallRoom, nil)
+		n.runWithGroups(5*time.Second, Overfill*smallRoom, nil)
 		n.wantTakeovers(0)
 
-		n.runWithGroups(10*time.Second, overfill*smallRoom+1<<20, nil)
+		n.runWithGroups(10*time.Second, Overfill*smallRoom+1<<20, nil)
 		n.wantEvenlyOwned(large...)
 		n.takeovers = 0
 		n.runWithGroups(10*time.Second, smallRoom+1<<20, n.wantNoRole(small...))
@@ -112,11 +112,11 @@ func TestANodeYieldsWhileTheCatalogIsTooLargeForItAndNotForOthers(t *testing.T) 
 		n.run(20 * time.Second)
 		n.wantEvenlyOwned(owners...)
 	}
-	runWith(overfill*smallRoom, large, small)
-	runWith(overfill*smallRoom+1, large)
+	runWith(Overfill*smallRoom, large, small)
+	runWith(Overfill*smallRoom+1, large)
 	n.wantNoRole(small)()
 	runWith(smallRoom, large, small)
-	runWith(2*overfill*largeRoom, large, small)
+	runWith(2*Overfill*largeRoom, large, small)
 	runWith(largeRoom, large)
 	large.stopped = true
 	runWith(largeRoom, small)
@@ -183,7 +183,7 @@ func TestSmallNodesComeBackWhenThoseThatTheyYieldedToCannotWork(t *testing.T) {
 
 // If it came back, the middle one would count it as at work, and both would stay.
 func TestASmallNodeDoesNotComeBackWhenTheGroupsOutgrowAnotherOneToo(t *testing.T) {
-	n := newRoomyNetwork(t, largeRoom/overfill-1<<20, largeRoom, smallRoom)
+	n := newRoomyNetwork(t, largeRoom/Overfill-1<<20, largeRoom, smallRoom)
 	n.runWithGroups(10*time.Second, largeRoom/2, nil)
 	n.wantEvenlyOwned(n.nodes[:2]...)
 	n.runWithGroups(10*time.Second, largeRoom, n.wantNoRole(n.nodes[2]))

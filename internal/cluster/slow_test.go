@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"driftlog/internal/cluster/fitness"
+	"driftlog/internal/cluster/placement"
 	"driftlog/internal/cluster/routing"
 	"driftlog/internal/format"
 	"driftlog/internal/log/lane"
@@ -22,8 +23,8 @@ type drag struct {
 	crawls bool
 	// holdsBack is an owner that admits no more, and hangs a member none of whose appends ends.
 	holdsBack, hangs bool
-	// unfed is a member whose feed does not keep up with the lane. If it starves, its reads from the store do not either.
-	unfed, starves bool
+	// unfed is a member whose feed does not keep up with the lane. If it starves, its reads from the store do not either. If it is choked, it moves no bytes.
+	unfed, starves, choked bool
 	// narrow makes link and put apply only while it has work, and leaves it a tenth of the bandwidth. hidden lets its probes pass all the same.
 	narrow, hidden bool
 }
@@ -79,12 +80,13 @@ func (n *paced) workOn(node *testNode, d drag) {
 	if node == owner && !n.idle {
 		local.Store.Claims, local.Store.LastClaim = local.Store.Claims+1, usualPut+d.put
 	}
-	if node == owner || node.self.Seat.Serving {
+	if !d.choked && (node == owner || node.self.Seat.Serving) {
 		local.Moved += n.rate / int64(time.Second/TickInterval)
 	}
 	if node == owner {
 		local.Owned = []lane.Signs{{Checkpointed: true, HoldsBack: d.holdsBack}}
 		node.Measured(0, 10<<20, true)
+		node.SetPace(0, placement.Pace{Committing: n.rate})
 	} else if behind := n.dragOf(owner); owner != nil && node.self.Seat.Serving {
 		local.Clients.AppendTook = usualPut + behind.put + behind.append + 2*(behind.link+d.link) + d.append
 	}
@@ -267,7 +269,8 @@ func TestATroubleThatAllShareOrThatPassesMovesNothing(t *testing.T) {
 			}
 			clear(n.drags)
 		},
-		"an owner that fills a link like the others'": func(n *paced) {
+		"an owner whose load grows until it fills a link like the others'": func(n *paced) {
+			n.rate += n.rate / 4
 			n.drags[n.nodes[0]], n.bandwidth = drag{link: 50 * time.Millisecond, put: time.Second}, n.rate
 		},
 		"a full owner that keeps one member waiting longer than the rest": func(n *paced) {
@@ -345,6 +348,87 @@ func TestTheClientsOfSlowMembersDoNotTopplePastTheQuota(t *testing.T) {
 	}
 }
 
+// No neighbour can show twice its rate, so no probe would find it slow.
+func TestAnOwnerThatIsLateForTheSameLoadGivesWayAndItsHeirDoesNot(t *testing.T) {
+	late := drag{link: 50 * time.Millisecond, put: time.Second}
+	for name, c := range map[string]struct {
+		meanwhile func(*paced)
+		takeovers int
+	}{
+		"it alone":               {func(n *paced) { n.drags[n.nodes[0]] = late }, 1},
+		"whoever owns the lane":  {func(n *paced) { clear(n.drags); n.drags[n.owner(0)] = late }, 1},
+		"only its puts are late": {func(n *paced) { n.drags[n.nodes[0]] = drag{put: late.put} }, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			n := newPaced(t, 8)
+			n.bandwidth = n.rate
+			n.play(5 * time.Second)
+			for end := n.now + time.Minute; n.now < end; n.play(TickInterval) {
+				if c.meanwhile(n); c.takeovers > n.takeovers && n.lateFor > 5500*time.Millisecond {
+					t.Fatal("the lane is still late")
+				}
+			}
+			n.wantTakeovers(c.takeovers)
+		})
+	}
+}
+
+// rob has the hosts steal so many percent from each node.
+func (n *paced) rob(percents ...uint8) {
+	for i, node := range n.nodes {
+		node.local.Stolen, node.local.Millicores = percents[i], 4000
+	}
+}
+
+func TestARobbedOwnerWhosePutsAreLateHandsItsLaneToTheMemberThatLosesLeast(t *testing.T) {
+	for name, c := range map[string]struct {
+		stolen []uint8
+		put    time.Duration
+		owner  int
+	}{
+		"one is spared":        {[]uint8{60, 50, 50, 10, 50}, 200 * time.Millisecond, 3},
+		"all are robbed alike": {[]uint8{60, 50, 50, 50, 50}, 200 * time.Millisecond, 0},
+		"its puts are on time": {[]uint8{60, 0, 0, 0, 0}, 0, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			n := newPaced(t, 5)
+			n.rob(c.stolen...)
+			n.drags[n.nodes[0]] = drag{put: c.put}
+			for _, d := range []time.Duration{5 * time.Second, time.Minute} {
+				if n.play(d); n.owner(0) != n.nodes[c.owner] {
+					t.Fatalf("at %v node %d is not the owner", n.now, c.owner)
+				}
+			}
+			n.wantTakeovers(min(c.owner, 1))
+			n.wantSlow()
+		})
+	}
+}
+
+func TestARobbedMemberPassesOnClientsInProportionUntilItIsSpared(t *testing.T) {
+	n := newPaced(t, 5)
+	for _, step := range []struct {
+		stolen  []uint8
+		lasting time.Duration
+		want    uint8
+	}{
+		{[]uint8{0, 60, 0, 0, 0}, time.Second, 0},
+		{[]uint8{60, 60, 60, 60, 60}, time.Minute, 0},
+		{[]uint8{20, 60, 20, 20, 20}, 3 * time.Second, format.MaxCrowding / 2},
+		{[]uint8{20, 56, 24, 17, 20}, time.Minute, format.MaxCrowding / 2},
+		{[]uint8{20, 20, 20, 20, 20}, time.Second, 0},
+	} {
+		n.rob(step.stolen...)
+		n.play(step.lasting)
+		for i, node := range n.nodes {
+			if got := node.View().Self.Crowding; got != step.want*uint8(oneIf(i == 1)) {
+				t.Errorf("with %v stolen, node %d passes on %d clients of %d", step.stolen, i, got, format.MaxCrowding)
+			}
+		}
+	}
+}
+
 func TestANodeIsFoundSlowWhateverItMoves(t *testing.T) {
 	for _, rate := range []int64{200 << 20, 1 << 30} {
 		for bandwidth, slow := range map[int64]bool{rate: false, 4 * rate: true} {
@@ -358,4 +442,19 @@ func TestANodeIsFoundSlowWhateverItMoves(t *testing.T) {
 			}
 		}
 	}
+}
+
+// After a merge, the owners of the lanes that it has emptied are members like any other.
+func TestAMemberThatOwnsAnEmptyLaneGivesUpAsSoonAsAnother(t *testing.T) {
+	n := newPaced(t, 6)
+	member := n.nodes[3]
+	member.Own(1, &format.Holdings{})
+	n.rate = 100 << 20
+	n.play(10 * time.Second)
+	if !member.self.Seat.Serving || member.claims[1] == nil {
+		t.Fatalf("it has the seat %+v, and the claims %v", member.self.Seat, member.claims)
+	}
+	n.drags[member], n.bandwidth = drag{unfed: true, starves: true, choked: true}, 1 // no probe ends
+	n.play(3 * time.Second)
+	n.wantSlow(member)
 }

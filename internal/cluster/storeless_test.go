@@ -45,3 +45,31 @@ func TestTheOneNodeThatHasTheStoreTakesEverythingInTheEnd(t *testing.T) {
 	n.silence(15*time.Second, n.nodes[1:]...)
 	n.wantEvenlyOwned(n.nodes[0])
 }
+
+// answerAfter has one node's puts answered at every tick for a while, each so long after it was sent.
+func (n *network) answerAfter(latency, lasting time.Duration, node *testNode) {
+	for lasted := time.Duration(0); lasted < lasting; lasted += TickInterval {
+		node.local.Store.Silence, node.local.Store.LastClaim = 0, latency
+		node.local.Store.Claims++
+		n.run(TickInterval)
+	}
+}
+
+func TestANodeWhoseSilenceEndsInLateAnswersIsSlowAtOnce(t *testing.T) {
+	n := busyNetwork(t, 5, 0, 1, 2, 3, 4)
+	n.silence(time.Second, n.nodes[0])
+	n.answerAfter(1100*time.Millisecond, 250*time.Millisecond, n.nodes[0])
+	if is := n.nodes[0].View().Self.Condition; is != format.Slow {
+		t.Errorf("it is %v", is)
+	}
+}
+
+func TestANodeWhoseSilenceEndsInTimelyAnswersIsReadyAtOnce(t *testing.T) {
+	n := busyNetwork(t, 5, 0, 1, 2, 3, 4)
+	n.silence(time.Second, n.nodes[0])
+	n.answerAfter(1100*time.Millisecond, TickInterval, n.nodes[0])
+	n.answerAfter(100*time.Millisecond, 2*TickInterval, n.nodes[0])
+	if is := n.nodes[0].View().Self.Condition; is != format.Ready {
+		t.Errorf("it is %v", is)
+	}
+}

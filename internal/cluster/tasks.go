@@ -46,13 +46,22 @@ func (t *Tasks) probe(ctx context.Context) {
 		t.update(func(c *Core) { event(&c.fitness); c.dirty = true })
 	}
 	t.probes++
+	client, tidy := t.Client, func() { t.clearTrial(ctx, key) }
+	if t.KeysAreLimited() {
+		spread := &spreadTrial{Client: t.Client, probe: t.probes}
+		client, tidy = spread, func() { spread.clear(ctx) }
+	}
+	defer tidy()
 	probing, stop := context.WithCancel(ctx)
 	defer stop()
 	t.stopProbe.Store(&stop)
 	tell(func(j *fitness.Judge) { j.ProbeBegan(probe) })
-	well := probe.Make(probing, t.Client, key, t.probes, func() { tell((*fitness.Judge).ProbeStepped) }) == nil && (!probe.Computes || t.computes())
+	well := probe.Make(probing, client, key, t.probes, func() { tell((*fitness.Judge).ProbeStepped) }) == nil && (!probe.Computes || t.computes())
 	tell(func(j *fitness.Judge) { j.ProbeEnded(well) })
-	// Not waited for, so that deletes which fail hold up no probe. The next one gives this up.
+}
+
+// clearTrial does not wait, so that deletes which fail hold up no probe. The next call gives this one up.
+func (t *Tasks) clearTrial(ctx context.Context, key string) {
 	if t.stopClearing != nil {
 		t.stopClearing()
 	}

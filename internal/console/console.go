@@ -13,7 +13,6 @@ import (
 	"io/fs"
 	"net/http"
 	"slices"
-	"strconv"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -57,6 +56,9 @@ func New(n monitor.Source) http.Handler {
 	mux.Handle("GET /", http.FileServerFS(page))
 	mux.HandleFunc("GET /api/overview", c.overview)
 	mux.HandleFunc("GET /api/events", c.events)
+	mux.HandleFunc("GET /api/partitions", c.partitions)
+	mux.HandleFunc("GET /api/audit", c.audit)
+	mux.HandleFunc("GET /api/clients", c.clients)
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set("Content-Security-Policy", contentPolicy)
 		w.Header().Set("X-Content-Type-Options", "nosniff")
@@ -70,7 +72,9 @@ func (c *console) overview(w http.ResponseWriter, r *http.Request) {
 		if last := c.latest.Load(); time.Since(last.at) >= surveyInterval {
 			began := time.Now()
 			reports := c.node.Survey(context.Background())
-			c.latest.Store(last.next(began, reports, c.node.Catalog()))
+			next := last.next(began, reports, c.node.Catalog())
+			next.waits = c.node.Waits(context.Background(), behind(reports))
+			c.latest.Store(next)
 		}
 		return c.latest.Load(), nil
 	})
@@ -82,7 +86,8 @@ func (c *console) overviewFor(s *survey, visitor *auth.Session) *Overview {
 	c.choosing.Lock()
 	defer c.choosing.Unlock()
 	overview := s.overview(c.node.View(), c.node.Catalog())
-	overview.Cluster = c.node.ClusterID()
+	overview.Cluster, overview.Doors = c.node.ClusterID(), c.node.Doors()
+	overview.Bill.discount(c.node.Discount)
 	overview.showTo(visitor)
 	return overview
 }
@@ -92,51 +97,27 @@ func (o *Overview) showTo(visitor *auth.Session) {
 	hidden := func(topic string) bool { return !visitor.Allows(auth.Describe, auth.Topic(topic)) }
 	o.User = visitor.Principal()
 	o.Topics = slices.DeleteFunc(o.Topics, func(t Topic) bool { return hidden(t.Name) })
+	o.HeldBack = slices.DeleteFunc(o.HeldBack, func(p monitor.HeldProducer) bool { return hidden(p.Topic) })
 	o.Groups = slices.DeleteFunc(o.Groups, func(g Group) bool {
 		return !visitor.Allows(auth.Describe, auth.Group(g.Name)) || g.Topic != "" && hidden(g.Topic)
 	})
-	o.Omitted = max(0, len(o.Topics)-maxRows) + max(0, len(o.Groups)-maxRows)
+	if !visitor.Allows(auth.Alter, auth.Cluster) {
+		o.Trash = slices.DeleteFunc(o.Trash, func(t format.TrashedTopic) bool { return hidden(t.Name) })
+	}
+	o.Omitted = max(0, len(o.Topics)-maxRows) + max(0, len(o.Trash)-maxRows) + max(0, len(o.Groups)-maxRows)
+	o.Trash = slices.Clone(o.Trash[:min(len(o.Trash), maxRows)])
 	o.Topics, o.Groups = slices.Clone(o.Topics[:min(len(o.Topics), maxRows)]), slices.Clone(o.Groups[:min(len(o.Groups), maxRows)])
 }
 
-// events answers ?topic=NAME&partition=N with &offset=N, or &time=UNIX_MILLIS.
-func (c *console) events(w http.ResponseWriter, r *http.Request) {
-	name := r.URL.Query().Get("topic")
-	if visitor := auth.SessionOf(r.Context()); !visitor.Allows(auth.Read, auth.Topic(name)) {
-		http.Error(w, visitor.Principal()+" needs Read on this topic", http.StatusForbidden)
-		return
-	}
-	topic := c.node.Catalog().TopicByName(name)
-	index, err := strconv.ParseInt(r.URL.Query().Get("partition"), 10, 32)
-	if topic == nil || err != nil || index < 0 || index >= int64(topic.Partitions()) {
-		http.Error(w, "there is no such partition", http.StatusNotFound)
-		return
-	}
-	seek := monitor.Seek{Partition: format.Partition{Topic: topic.ID, Index: int32(index)}}
-	if millis := r.URL.Query().Get("time"); millis != "" {
-		seek.Millis = new(int64)
-		*seek.Millis, err = strconv.ParseInt(millis, 10, 64)
-	} else {
-		seek.Offset, err = strconv.ParseInt(r.URL.Query().Get("offset"), 10, 64)
-	}
-	if err != nil {
-		http.Error(w, "give an offset, or a time in milliseconds since 1970", http.StatusBadRequest)
-	} else if page, err := c.browse(r.Context(), seek); err != nil {
-		http.Error(w, err.Error(), http.StatusServiceUnavailable)
-	} else {
-		writeJSON(w, page)
-	}
-}
-
-func (c *console) browse(ctx context.Context, seek monitor.Seek) (monitor.Page, error) {
+func inTurn[Page any](ctx context.Context, browsing chan struct{}, read func(context.Context) (Page, error)) (none Page, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, browseTimeout)
 	defer cancel()
 	select {
-	case c.browsing <- struct{}{}:
-		defer func() { <-c.browsing }()
-		return c.node.Browse(ctx, seek)
+	case browsing <- struct{}{}:
+		defer func() { <-browsing }()
+		return read(ctx)
 	case <-ctx.Done():
-		return monitor.Page{}, ctx.Err()
+		return none, ctx.Err()
 	}
 }
 

@@ -9,20 +9,24 @@ import (
 	"driftlog/internal/catalog"
 	"driftlog/internal/cluster/routing"
 	"driftlog/internal/format"
+	"driftlog/internal/monitor"
 	"driftlog/internal/serve/lanes"
 )
 
-const hottestShown, takeoversShown = 5, 6
+const hottestShown, takeoversShown, heldBackShown = 5, 6, 50
 
 // An Overview is all that the page shows, but for events. Nodes go by their broker ids.
 type Overview struct {
 	Cluster, User string
 	Nodes         []Node
+	Doors         []format.DoorStatus
 	Lanes         []Lane
 	Takeovers     []Takeover
 	Points        []Point
 	Topics        []Topic
+	Trash         []format.TrashedTopic
 	Groups        []Group
+	HeldBack      []monitor.HeldProducer
 	// Omitted counts the topics and groups for which there was no room.
 	Omitted int
 	Bill    Bill
@@ -63,6 +67,7 @@ type Topic struct {
 	Events, Bytes                   int64
 	RetentionMillis, RetentionBytes int64
 	Rate                            float64
+	Protected                       bool
 	Hottest                         []HotPartition
 }
 
@@ -77,6 +82,8 @@ type Group struct {
 	Name, State, Topic string
 	Members            int
 	Lag                int64
+	// LagSeconds is -1 if it is not known.
+	LagSeconds int64
 }
 
 func (s *survey) overview(view *routing.View, topics *catalog.Snapshot) *Overview {
@@ -85,8 +92,19 @@ func (s *survey) overview(view *routing.View, topics *catalog.Snapshot) *Overvie
 		o.Topics = append(o.Topics, s.topic(topic))
 	}
 	slices.SortStableFunc(o.Topics, func(a, b Topic) int { return cmp.Compare(magnitude(b.Rate), magnitude(a.Rate)) })
-	o.Bill = project(s.points, o.Topics)
+	o.Trash = topics.ListTrash(func(string) bool { return true })
+	o.Bill, o.HeldBack = project(s.points, o.Topics, countZones(view.Nodes)), s.heldBack()
 	return o
+}
+
+func (s *survey) heldBack() (all []monitor.HeldProducer) {
+	for _, report := range s.reports {
+		all = append(all, report.HeldBack...)
+	}
+	slices.SortFunc(all, func(a, b monitor.HeldProducer) int {
+		return cmp.Or(cmp.Compare(a.ClientID, b.ClientID), cmp.Compare(a.Address, b.Address), cmp.Compare(a.Topic, b.Topic), cmp.Compare(a.Partition, b.Partition))
+	})
+	return all[:min(len(all), heldBackShown)]
 }
 
 // magnitude orders rows without making neighbours swap places every second.
@@ -154,6 +172,7 @@ func (s *survey) takeovers(view *routing.View) (all []Takeover) {
 
 func (s *survey) topic(topic *catalog.Topic) Topic {
 	t := Topic{Name: topic.Name, Partitions: topic.Partitions(), RetentionMillis: topic.Settings.RetentionMillis, RetentionBytes: topic.Settings.RetentionBytes}
+	t.Protected = topic.Settings.Protected
 	for index := range t.Partitions {
 		p := format.Partition{Topic: topic.ID, Index: index}
 		span, rate := s.spans[p], s.rates[p]
@@ -175,9 +194,13 @@ func (s *survey) groups(view *routing.View, topics *catalog.Snapshot) (rows []Gr
 				continue
 			}
 			row := Group{Name: g.Group, State: g.State, Members: g.Members}
+			longest := s.waits.Longest(g)
 			for topicID, lag := range s.spans.Lag(g) {
 				if topic := topics.TopicByID(topicID); topic != nil {
-					row.Topic, row.Lag = topic.Name, lag
+					seconds, known := longest[topicID]
+					if row.Topic, row.Lag, row.LagSeconds = topic.Name, lag, seconds; lag > 0 && !known {
+						row.LagSeconds = -1
+					}
 					rows = append(rows, row)
 				}
 			}
@@ -188,7 +211,8 @@ func (s *survey) groups(view *routing.View, topics *catalog.Snapshot) (rows []Gr
 	}
 	slices.SortFunc(rows, func(a, b Group) int {
 		// Groups with members come first, or abandoned ones would fill the page.
-		return cmp.Or(cmp.Compare(min(b.Members, 1), min(a.Members, 1)), cmp.Compare(magnitude(b.Lag), magnitude(a.Lag)), cmp.Compare(a.Name, b.Name), cmp.Compare(a.Topic, b.Topic))
+		return cmp.Or(cmp.Compare(min(b.Members, 1), min(a.Members, 1)), cmp.Compare(b.LagSeconds/60, a.LagSeconds/60),
+			cmp.Compare(magnitude(b.Lag), magnitude(a.Lag)), cmp.Compare(a.Name, b.Name), cmp.Compare(a.Topic, b.Topic))
 	})
 	return rows
 }

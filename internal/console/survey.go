@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"driftlog/internal/catalog"
+	"driftlog/internal/coordinator/group"
 	"driftlog/internal/format"
 	"driftlog/internal/log/lane"
 	"driftlog/internal/monitor"
@@ -27,6 +28,8 @@ type survey struct {
 	at      time.Time
 	reports map[format.NodeID]monitor.Report
 	spans   monitor.Spans
+	// waits are those of the commits that are behind.
+	waits monitor.Waits
 	// rates are events a second, smoothed.
 	rates map[format.Partition]float64
 	// forwarding is the bytes a second that each node passes on to owners.
@@ -40,8 +43,8 @@ type Point struct {
 	Events, BytesIn, BytesOut float64
 	// Puts include listings, which cost the same.
 	Puts, Gets float64
-	// CrossZoneBytes are the appends and feeds that pass between nodes in different zones.
-	CrossZoneBytes float64
+	// CrossZoneBytes are known to pass between zones. ZonelessBytes are fetched by readers that do not say where they are.
+	CrossZoneBytes, ZonelessBytes float64
 	// The latencies are in seconds, and 0 if nothing was acknowledged.
 	AckMedian, AckP99 float64
 }
@@ -64,6 +67,25 @@ func (last *survey) next(at time.Time, reports []monitor.Report, topics *catalog
 		s.points = append(slices.Clone(last.points[max(0, len(last.points)+1-maxPoints):]), s.measureSince(last))
 	}
 	return s
+}
+
+// behind returns the commits that have events past them, those of groups with members first. Only owners that have just answered have any.
+func behind(reports []monitor.Report) []group.Position {
+	spans := monitor.Spans{}
+	for _, report := range reports {
+		spans.Add(report.Spans)
+	}
+	var byMembers [2][]group.Position
+	for _, report := range reports {
+		for _, g := range report.Groups {
+			for _, commit := range g.Commits {
+				if kind := min(g.Members, 1); commit.Offset < spans[commit.Partition].End {
+					byMembers[kind] = append(byMembers[kind], commit)
+				}
+			}
+		}
+	}
+	return append(byMembers[1], byMembers[0]...)
 }
 
 // measureSince also fills in the rates. Events are counted by offsets, which outlive a node.
@@ -95,7 +117,7 @@ func (s *survey) measureSince(last *survey) Point {
 	const requests = "driftlog_store_requests_total:"
 	point.BytesIn, point.BytesOut = rise["driftlog_kafka_received_bytes_total"], rise["driftlog_kafka_sent_bytes_total"]
 	point.Puts, point.Gets = rise[requests+"put"]+rise[requests+"claim"]+rise[requests+"list"], rise[requests+"get"]
-	point.CrossZoneBytes = rise["driftlog_cross_zone_bytes_total"]
+	point.CrossZoneBytes, point.ZonelessBytes = rise["driftlog_cross_zone_bytes_total"], rise["driftlog_zoneless_consumed_bytes_total"]
 	point.AckMedian, point.AckP99 = quantile(acks, 0.5), quantile(acks, 0.99)
 	return point
 }

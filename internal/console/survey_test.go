@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"driftlog/internal/auth"
 	"driftlog/internal/catalog"
 	"driftlog/internal/cluster/routing"
 	"driftlog/internal/format"
@@ -45,9 +46,24 @@ func TestRatesAreNotFooledByZombiesOrNewcomers(t *testing.T) {
 func TestTheBillCountsRequestsAndWhatRetentionKeeps(t *testing.T) {
 	const day = 24 * 3600
 	topic := Topic{Partitions: 512, Events: 10, Bytes: 10_000, Rate: 600_000, RetentionMillis: 14 * day * 1000, RetentionBytes: catalog.Unlimited}
-	bill := project([]Point{{Puts: 600}, {Puts: 680, Gets: 200}}, []Topic{topic})
+	bill := project([]Point{{Puts: 600}, {Puts: 680, Gets: 200}}, []Topic{topic}, 0)
 	if !near(bill.Puts, 8294) || !near(bill.Gets, 103.7) || !near(bill.Bytes, 600e6*14*day) || !near(bill.Storage, 15546) {
 		t.Errorf("%+v", bill)
+	}
+}
+
+func TestReadersThatNameNoZoneAreBilledForTheZonesThatTheyMayMiss(t *testing.T) {
+	read := func(bytes float64) []monitor.Report {
+		return []monitor.Report{{Node: 1, Figures: map[string]float64{"driftlog_zoneless_consumed_bytes_total": bytes}}}
+	}
+	for zones, want := range map[string]float64{"aaa": 0, "aab": 50.625, "abc": 67.5} {
+		view := &routing.View{}
+		for _, zone := range zones {
+			view.Nodes = append(view.Nodes, &format.Statement{Zone: string(zone)})
+		}
+		if got := surveys(read(0), read(4<<20)).overview(view, &catalog.Snapshot{}).Bill.Zoneless; got != want && !near(got, want) {
+			t.Errorf("with nodes in %s they cost $%v, want $%v", zones, got, want)
+		}
 	}
 }
 
@@ -81,4 +97,14 @@ func FuzzReports(f *testing.F) {
 			surveys(rounds...).overview(&routing.View{Nodes: []*format.Statement{{ID: 1}}}, &catalog.Snapshot{})
 		}
 	})
+}
+
+func TestAProducerThatIsHeldBackIsShownOnlyToThoseWhoMayKnowItsTopic(t *testing.T) {
+	report := monitor.Report{Node: 1, HeldBack: []monitor.HeldProducer{{ClientID: "checkout", Topic: "payments"}}}
+	for visitor, want := range map[*auth.Session]int{auth.Unrestricted: 1, auth.NewGuard(auth.Config{Policy: func() *auth.Policy { return auth.EmptyPolicy }}).Vouched("User:stranger", ""): 0} {
+		o := surveys([]monitor.Report{report}).overview(&routing.View{}, &catalog.Snapshot{})
+		if o.showTo(visitor); len(o.HeldBack) != want {
+			t.Errorf("%s is shown %v", o.User, o.HeldBack)
+		}
+	}
 }

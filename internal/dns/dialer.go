@@ -19,6 +19,9 @@ const headStart = 250 * time.Millisecond
 
 // A Dialer makes TCP connections. Its zero value uses this machine's resolver and network.
 type Dialer struct {
+	// LocalAddr is as [net.Dialer.LocalAddr].
+	LocalAddr net.Addr
+
 	// lookup and connect stand in for those in tests.
 	lookup  func(ctx context.Context, host string) ([]string, error)
 	connect func(ctx context.Context, network, address string) (net.Conn, error)
@@ -33,7 +36,7 @@ func (d *Dialer) DialContext(ctx context.Context, network, address string) (net.
 	if _, isName := netip.ParseAddr(host); err != nil || isName == nil || host == "" {
 		return d.dial(ctx, network, address)
 	}
-	hosts, turn, err := d.resolve(ctx, host)
+	hosts, turn, err := d.resolve(ctx, host, lookupInterval)
 	if err != nil {
 		return nil, &net.OpError{Op: "dial", Net: network, Err: err}
 	}
@@ -44,7 +47,7 @@ func (d *Dialer) dial(ctx context.Context, network, address string) (net.Conn, e
 	if d.connect != nil {
 		return d.connect(ctx, network, address)
 	}
-	return new(net.Dialer).DialContext(ctx, network, address)
+	return (&net.Dialer{LocalAddr: d.LocalAddr}).DialContext(ctx, network, address)
 }
 
 // inTurn begins with another address at each turn, but always one of the family that the resolver prefers.

@@ -6,6 +6,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"net"
+	"slices"
 	"time"
 )
 
@@ -37,8 +38,8 @@ type lookup struct {
 }
 
 // resolve returns at least one address, and a number that rises with each call.
-func (d *Dialer) resolve(ctx context.Context, host string) (hosts []string, turn int, err error) {
-	n, l, known := d.refresh(host)
+func (d *Dialer) resolve(ctx context.Context, host string, maxAge time.Duration) (hosts []string, turn int, err error) {
+	n, l, known := d.refresh(host, maxAge)
 	var late <-chan time.Time
 	if known {
 		late = time.After(promptLookup - time.Since(l.began))
@@ -59,8 +60,8 @@ func (d *Dialer) resolve(ctx context.Context, host string) (hosts []string, turn
 }
 
 // refresh starts a lookup if one is due. It returns the newest, and whether any has ever succeeded.
-func (d *Dialer) refresh(host string) (n *name, newest *lookup, known bool) {
-	due := func(_ string, n *name) bool { return n.newest == nil || time.Since(n.newest.began) >= lookupInterval }
+func (d *Dialer) refresh(host string, maxAge time.Duration) (n *name, newest *lookup, known bool) {
+	due := func(_ string, n *name) bool { return n.newest == nil || time.Since(n.newest.began) >= maxAge }
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	if n = d.names[host]; n == nil {
@@ -97,4 +98,14 @@ func (d *Dialer) lookUp(host string, n *name, l *lookup) {
 	if l.err = err; err == nil && l.began.After(n.asOf) {
 		n.hosts, n.asOf = hosts, l.began
 	}
+}
+
+// LookupHost is [net.Resolver.LookupHost], with the Dialer's memory. It asks again if the last lookup is older than maxAge.
+// The caller must not change the addresses.
+func (d *Dialer) LookupHost(ctx context.Context, host string, maxAge time.Duration) ([]string, error) {
+	hosts, _, err := d.resolve(ctx, host, maxAge)
+	if listed := inHostsFile(hostsPath, host); len(listed) > 0 {
+		return slices.Compact(slices.Sorted(slices.Values(slices.Concat(listed, hosts)))), nil
+	}
+	return hosts, err
 }

@@ -6,19 +6,21 @@ import (
 	"github.com/twmb/franz-go/pkg/kmsg"
 )
 
-// An AccessChange is one change to the users and the ACLs, which takes effect in the order of its fields.
+// An AccessChange is one change to the users, the ACLs and the quotas, which takes effect in the order of its fields.
 type AccessChange struct {
 	// Forgotten uses only User and Mechanism.
 	Forgotten, Stored []Credential
 	Revoked, Granted  []ACL
 	// Security replaces the cluster's, unless it is nil. It is stored as a tagged field.
 	Security *Security
+	// Quotas are a tagged field too.
+	Quotas []Quota
 }
 
 // Security is what a cluster asks of its nodes, or what one node's flags offer. The zero value asks nothing.
 type Security struct {
-	// Passwords and Certificates are the ways in which clients may log in.
-	Passwords, Certificates bool
+	// These are the ways in which clients may log in. Tokens is a tagged field.
+	Passwords, Certificates, Tokens bool
 	// TLS is for Kafka's protocol.
 	TLS bool
 	// SuperUsers are the principals whom no ACL limits.
@@ -29,7 +31,15 @@ type Security struct {
 }
 
 // Authenticates reports whether clients must log in.
-func (s Security) Authenticates() bool { return s.Passwords || s.Certificates }
+func (s Security) Authenticates() bool { return s.Passwords || s.Certificates || s.Tokens }
+
+// Fits returns an ErrNotRaised unless the write version has a place for all of it.
+func (s Security) Fits(v Version) error {
+	if err := v.Served(); err != nil || !s.Tokens {
+		return err
+	}
+	return v.Allows(TokenLogins)
+}
 
 // A Credential is what SCRAM (RFC 5802) has a server keep of a password. It is not enough to
 // log in with, but guesses at the password can be checked against it.
@@ -52,7 +62,7 @@ type ACL struct {
 
 // Empty reports whether the change changes nothing.
 func (c AccessChange) Empty() bool {
-	return c.Security == nil && len(c.Forgotten)+len(c.Stored)+len(c.Revoked)+len(c.Granted) == 0
+	return c.Security == nil && len(c.Forgotten)+len(c.Stored)+len(c.Revoked)+len(c.Granted)+len(c.Quotas) == 0
 }
 
 func (e *Encoder) accessChange(c AccessChange) {
@@ -83,6 +93,17 @@ func (d *Decoder) security() *Security {
 // taggedExactSubjects has a value for each change that sets the security, and comes after the field that does so.
 // It is a hint: a build that skips it knows only the other way to match.
 func taggedExactSubjects(changes func() []AccessChange) tagged {
+	return taggedSecurityFlag(exactSubjectsTag, SecurityRecord, changes, func(s *Security) *bool { return &s.ExactSubjects })
+}
+
+// tokensTag is even: a build that skipped it could take the cluster for an open one.
+const tokensTag = 24
+
+func taggedTokens(changes func() []AccessChange) tagged {
+	return taggedSecurityFlag(tokensTag, TokenLogins, changes, func(s *Security) *bool { return &s.Tokens })
+}
+
+func taggedSecurityFlag(tag uint64, feature Feature, changes func() []AccessChange, flag func(*Security) *bool) tagged {
 	each := func(do func(*Security)) {
 		for _, c := range changes() {
 			if c.Security != nil {
@@ -91,11 +112,11 @@ func taggedExactSubjects(changes func() []AccessChange) tagged {
 		}
 	}
 	field := tagged{
-		tag: exactSubjectsTag, feature: SecurityRecord,
-		encode: func(e *Encoder) { each(func(s *Security) { e.Bool(s.ExactSubjects) }) },
-		decode: func(d *Decoder) { each(func(s *Security) { s.ExactSubjects = d.Bool() }) },
+		tag: tag, feature: feature,
+		encode: func(e *Encoder) { each(func(s *Security) { e.Bool(*flag(s)) }) },
+		decode: func(d *Decoder) { each(func(s *Security) { *flag(s) = d.Bool() }) },
 	}
-	each(func(s *Security) { field.set = field.set || s.ExactSubjects })
+	each(func(s *Security) { field.set = field.set || *flag(s) })
 	return field
 }
 

@@ -94,6 +94,8 @@ func decodes(head []byte, kind Kind) (err error) {
 		_, err = DecodePack(head)
 	case KindSpill:
 		_, err = DecodeSpill(head)
+	case KindAudit:
+		_, err = DecodeAuditSlot(head)
 	case KindGreeters:
 		_, err = DecodeGreeters(head)
 	default: // it has no counts
@@ -106,8 +108,8 @@ func decodes(head []byte, kind Kind) (err error) {
 const (
 	// bareHeadBytes is for the fields that every segment has, and the lengths of its lists.
 	bareHeadBytes = 188
-	// BatchHeadBytes is for a batch's sequence, and a run of its own.
-	BatchHeadBytes = 92
+	// BatchHeadBytes is for a batch's sequence, and a run of its own, with what merging saved of that.
+	BatchHeadBytes = 98
 	// recordHeadBytes is for a group record's shard and lengths.
 	recordHeadBytes = 11
 )
@@ -178,6 +180,7 @@ func (c CatalogChange) Bytes() int {
 		e.Uint(earlierDeletionsTag)
 		e.Len(MaxHeadBytes)
 	}
+	e.quotaFields(c)
 	return len(e.Buf) + 1 // by which the list's length may grow
 }
 

@@ -35,6 +35,9 @@ const (
 	RaiseVersion   CatalogAction = 5 // has the new write Version, and may have an Access.Security that begins with it
 	// ConfigureCluster replaces the cluster's Overrides, and uses nothing else.
 	ConfigureCluster CatalogAction = 6
+	TrashTopic       CatalogAction = 7 // is DeleteTopic, but keeps the topic for a Stay
+	RestoreTopic     CatalogAction = 8 // takes it out of the trash, with a Name and a UUID
+	PurgeTopic       CatalogAction = 9 // ends it there
 )
 
 // A CatalogChange is one change to one topic, to the users and ACLs, to the cluster's settings, or to the write version.
@@ -51,6 +54,11 @@ type CatalogChange struct {
 	// EarlierDeletedBy is the length of the catalog just after the last deletion in Name's class, or 0.
 	EarlierDeletedBy int64
 	Version          Version
+	// Maker is the user who adds partitions, if that is known.
+	Maker string
+	Stay  Stay
+	// Cause says why a topic is purged. It is for the audit log, and is not stored here.
+	Cause string
 }
 
 // raisesTo is 0 if the slot leaves the write version as it is.
@@ -73,20 +81,23 @@ func (s *CatalogSlot) Encode() []byte {
 }
 
 // securityTag is even: a node that did not know it would open a secured cluster.
-const earlierDeletionsTag, securityTag, versionTag, overridesTag, compactedTag, exactSubjectsTag = 1, 2, 4, 6, 8, 9
+const earlierDeletionsTag, securityTag, versionTag, overridesTag, compactedTag, exactSubjectsTag, staysTag = 1, 2, 4, 6, 8, 9, 10
 
 func (s *CatalogSlot) tagged() []tagged {
 	setsSecurity := func(c CatalogChange) bool { return c.Action == ChangeAccess && c.Access.Security != nil }
 	return []tagged{
 		{earlierDeletionsTag, NamedDeletions, slices.ContainsFunc(s.Changes, CatalogChange.deletesByName), s.encodeEarlierDeletions, s.decodeEarlierDeletions},
 		{securityTag, SecurityRecord, slices.ContainsFunc(s.Changes, setsSecurity), s.encodeSecurity, s.decodeSecurity},
-		taggedExactSubjects(func() (changes []AccessChange) {
-			for _, c := range s.Changes {
-				changes = append(changes, c.Access)
-			}
-			return changes
-		}),
+		taggedExactSubjects(s.accessChanges),
+		s.taggedQuotas(), s.taggedMakers(), taggedTokens(s.accessChanges),
 	}
+}
+
+func (s *CatalogSlot) accessChanges() (changes []AccessChange) {
+	for _, c := range s.Changes {
+		changes = append(changes, c.Access)
+	}
+	return changes
 }
 
 func (c CatalogChange) deletesByName() bool { return c.Action == DeleteTopic && c.Name != "" }
@@ -155,10 +166,15 @@ func (e *Encoder) catalogChange(c CatalogChange) {
 	e.Uint(uint64(c.FirstIndex))
 	EncodeList(e, c.Lanes, (*Encoder).Lane)
 	e.overrides(c.Overrides)
+	if c.Action >= TrashTopic {
+		e.uses(Undelete)
+		e.Uint(uint64(c.EarlierDeletedBy))
+		e.stay(c.Stay)
+	}
 }
 
 func (d *Decoder) catalogChange() CatalogChange {
-	action := CatalogAction(d.UintUpTo(uint64(ConfigureCluster)))
+	action := CatalogAction(d.UintUpTo(uint64(PurgeTopic)))
 	switch action {
 	case ChangeAccess:
 		return CatalogChange{Action: action, Access: d.accessChange()}
@@ -167,7 +183,7 @@ func (d *Decoder) catalogChange() CatalogChange {
 	case ConfigureCluster:
 		return CatalogChange{Action: action, Overrides: d.overrides()}
 	}
-	return CatalogChange{
+	c := CatalogChange{
 		Action:     action,
 		Topic:      d.Topic(),
 		UUID:       d.Nonce(),
@@ -176,6 +192,10 @@ func (d *Decoder) catalogChange() CatalogChange {
 		Lanes:      DecodeList(d, (*Decoder).Lane),
 		Overrides:  d.overrides(),
 	}
+	if action >= TrashTopic {
+		c.EarlierDeletedBy, c.Stay = d.Uint62(), d.stay()
+	}
+	return c
 }
 
 func (e *Encoder) overrides(overrides map[string]string) {
@@ -216,15 +236,17 @@ type CatalogCheckpoint struct {
 	EverCompacted []TopicID
 }
 
-// A CatalogTopic is a topic that exists.
+// A CatalogTopic is a topic that exists, or is in the trash.
 type CatalogTopic struct {
 	ID   TopicID
 	UUID [16]byte
 	Name string
+	Stay Stay
 	// Lanes and MadeIn are the first lane of each partition, and the slot that made it.
 	Lanes     []LaneID
 	MadeIn    []int64
 	Overrides map[string]string
+	Makers    []Maker
 }
 
 func (c *CatalogCheckpoint) Encode() []byte {
@@ -248,6 +270,9 @@ func (c *CatalogCheckpoint) tagged() []tagged {
 		{overridesTag, ClusterSettings, len(c.Overrides) > 0, func(e *Encoder) { e.overrides(c.Overrides) }, func(d *Decoder) { c.Overrides = d.overrides() }},
 		taggedList(compactedTag, Compaction, &c.EverCompacted, (*Encoder).Topic, (*Decoder).Topic),
 		taggedExactSubjects(func() []AccessChange { return []AccessChange{c.Access} }),
+		taggedStays(staysTag, c.Topics),
+		taggedList(quotasTag, Quotas, &c.Access.Quotas, (*Encoder).quota, (*Decoder).quota), c.taggedMakers(),
+		taggedTokens(func() []AccessChange { return []AccessChange{c.Access} }),
 	}
 }
 
@@ -280,17 +305,40 @@ func (e *Encoder) catalogTopic(t CatalogTopic) {
 }
 
 func (d *Decoder) catalogTopic() CatalogTopic {
-	return CatalogTopic{d.Topic(), d.Nonce(), d.Text(), DecodeList(d, (*Decoder).Lane), DecodeList(d, (*Decoder).Uint62), d.overrides()}
+	return CatalogTopic{ID: d.Topic(), UUID: d.Nonce(), Name: d.Text(), Lanes: DecodeList(d, (*Decoder).Lane), MadeIn: DecodeList(d, (*Decoder).Uint62), Overrides: d.overrides()}
 }
 
 func (e *Encoder) catalogSlots(slots []int64) {
 	EncodeList(e, slots, func(e *Encoder, slot int64) { e.Uint(uint64(slot)) })
 }
 
-// EncodeIDBlock is the claim on one block of producer ids. Only its key is ever looked at,
-// except by the node that reads it back.
-func EncodeIDBlock(nonce Nonce) []byte {
+// An IDOwner says who may write with the producer ids of a block. It is a principal, or one of these.
+type IDOwner string
+
+const (
+	Anybody IDOwner = ""
+	// Transactors are all who write in transactions, whose coordinator knows the transactional id that each producer id is for.
+	Transactors IDOwner = "transactions"
+)
+
+// EncodeIDBlock is the claim on one block of producer ids.
+func EncodeIDBlock(nonce Nonce, owner IDOwner) []byte {
 	e := Begin(KindIDBlock, 0)
-	e.Raw(nonce[:])
+	if e.Raw(nonce[:]); owner != Anybody {
+		e.uses(OwnedProducerIDs)
+		e.Text(string(owner))
+	}
 	return e.Object()
+}
+
+// DecodeIDBlock returns a claim's owner.
+func DecodeIDBlock(object []byte) (owner IDOwner, _ error) {
+	d, err := Unwrap(object, KindIDBlock)
+	if err != nil {
+		return Anybody, err
+	}
+	if d.Raw(len(Nonce{})); d.More() {
+		owner = IDOwner(d.Text())
+	}
+	return owner, d.Finish()
 }

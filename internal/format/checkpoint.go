@@ -32,6 +32,7 @@ type Checkpoint struct {
 	Earlier      []CheckpointParts
 	Version      Version
 	Needs        Needs
+	Trash        Trash
 }
 
 // CheckpointParts names the parts of one checkpoint.
@@ -171,6 +172,7 @@ func (c *Checkpoint) tagged() []tagged {
 		taggedList(4, PartSeries, &c.Earlier, (*Encoder).checkpointParts, (*Decoder).checkpointParts),
 		taggedVersion(6, &c.Version),
 		taggedList(8, SplitReleases, &c.Moves.AlsoTo, (*Encoder).Lane, (*Decoder).Lane),
+		taggedTrash(10, &c.Trash),
 		taggedParts(20, c.Partitions),
 		taggedGaps(23, c.Partitions),
 		taggedNeeds(29, &c.Needs),

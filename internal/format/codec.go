@@ -73,6 +73,9 @@ func (d *Decoder) Err() error { return d.err }
 // More reports whether input is left.
 func (d *Decoder) More() bool { return len(d.rest) > 0 }
 
+// Rest is the input that is left. It consumes none.
+func (d *Decoder) Rest() []byte { return d.rest }
+
 // Finish returns the first error, or an error if input is left over.
 func (d *Decoder) Finish() error {
 	if len(d.rest) > 0 {
@@ -146,9 +149,13 @@ func DecodeList[T any](d *Decoder, decode func(*Decoder) T) []T {
 		return nil
 	}
 	// A damaged length must not allocate much before the items give it away.
-	const trustedLen = 1024
+	// The steps are large, since append's own would leave four times a long list behind as garbage.
+	const trustedLen, growth = 1024, 8
 	items := make([]T, 0, min(n, trustedLen))
 	for len(items) < n && d.err == nil {
+		if len(items) == cap(items) {
+			items = append(make([]T, 0, min(n, growth*len(items))), items...)
+		}
 		items = append(items, decode(d))
 	}
 	return items

@@ -14,6 +14,8 @@
 // Decoding never trusts its input: it returns an error and allocates in proportion to the bytes
 // that it was given. The bounds that writers keep to are in bounds.go. An envelope has the oldest
 // version that can read its object, and version.go says which of those may be written.
+//
+// A cluster's keys end in its mark, some random digits, so that a later cluster in the same bucket shares none of them.
 package format
 
 import (
@@ -55,6 +57,8 @@ const (
 	KindBuild             Kind = 21
 	KindSparse            Kind = 22
 	KindGreeters          Kind = 23
+	KindAudit             Kind = 32
+	KindRecovery          Kind = 30
 )
 
 var (

@@ -67,7 +67,7 @@ var samples = []sample{
 	}}, (*CatalogSlot).Encode, DecodeCatalogSlot),
 	sampleOf(&CatalogCheckpoint{
 		Slots: 1, Lanes: 2, Shards: []LaneID{1}, LastTopic: 3, PartitionsMade: 4, DeletedBy: []int64{0, 5},
-		Topics: []CatalogTopic{{2, [16]byte{6}, "payments", []LaneID{1}, []int64{7}, map[string]string{"a": "b"}}},
+		Topics: []CatalogTopic{{ID: 2, UUID: [16]byte{6}, Name: "payments", Stay: Stay{8, 9}, Lanes: []LaneID{1}, MadeIn: []int64{7}, Overrides: map[string]string{"a": "b"}}},
 		Access: AccessChange{Granted: []ACL{{"User:ledger", "*", 2, 3, "payments", 3, 3}}, Security: &Security{Certificates: true}},
 	}, (*CatalogCheckpoint).Encode, DecodeCatalogCheckpoint),
 	sampleOf(Fragments{1, Position{2, 3}, 4, 5}, Fragments.Encode, DecodeFragments),
@@ -75,7 +75,7 @@ var samples = []sample{
 	sampleOf(Cluster{Nonce{1}, [32]byte{2}}, Cluster.Encode, DecodeCluster),
 	sampleOf(Heartbeat{Beat: 1, Serving: true, Statement: &Statement{
 		ID: 1, Version: 2, Host: "h", Condition: Leaving, Hears: []NodeID{3}, Warm: []LaneID{4},
-		Claims: []Claim{{Lane: 1, Epoch: 2, Standby: 3, HandingOver: true, Load: 4, MissedCheckpoints: 5, Holdings: &Holdings{
+		Claims: []Claim{{Lane: 1, Epoch: 2, Standby: 3, HandingOver: true, Load: 4, MissedCheckpoints: 5, Second: 6, Holdings: &Holdings{
 			Partitions: []HeldPartition{{Partition{1, 2}, 3}}, Shards: 1 << 63, Moves: Moves{&LaneSlot{Lane: 1}, []LaneID{5, 6}, []LaneSlot{{2, Position{3, 4}}}},
 		}}},
 	}}, Heartbeat.Encode, DecodeHeartbeat),

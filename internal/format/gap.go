@@ -2,20 +2,16 @@ package format
 
 import "slices"
 
-// A Gap is the offsets just before a partition's start that had nothing for a reader. One that stands there has missed no event.
+// A Gap is the offsets just before a partition's start that had only markers and aborted events. A reader that stands there has missed nothing that was committed.
+// It is the same at both isolation levels, since Sarama asks at one level whether its commit is in range, and then reads at the other.
 // Gaps are hints: a build that skips them tells that reader that it is out of range.
 type Gap struct {
-	// Markers counts the offsets that had no event at all. Hidden counts those and the aborted events among and before them.
-	Markers, Hidden int64
+	// Hidden counts them.
+	Hidden int64
 }
 
-// ReadableFrom is the least offset that is in range, for read_committed or for the other level.
-func (p *PartitionState) ReadableFrom(committed bool) int64 {
-	if committed {
-		return max(p.Start-p.Parts.Gap.Hidden, 0)
-	}
-	return max(p.Start-p.Parts.Gap.Markers, 0)
-}
+// ReadableFrom is the least offset that is in range.
+func (p *PartitionState) ReadableFrom() int64 { return max(p.Start-p.Parts.Gap.Hidden, 0) }
 
 // MoveStart never moves it back.
 func (p *PartitionState) MoveStart(t Trim) {
@@ -23,7 +19,7 @@ func (p *PartitionState) MoveStart(t Trim) {
 		return
 	}
 	if t.Gap == (Gap{}) && t.Start == p.Parts.MarkedTo { // its writer could not read that marker, or is of an earlier build
-		t.Gap = Gap{Markers: 1, Hidden: 1}
+		t.Gap = Gap{Hidden: 1}
 	}
 	p.Start, p.Parts.Gap = t.Start, t.Gap
 }
@@ -41,14 +37,16 @@ func (c *Checkpoint) DropHints() {
 
 func (p *Parts) hasHints() bool { return p.MarkedTo > 0 || p.Gap != Gap{} }
 
+// gap is stored twice. Commit 5d572859 takes the second for read_uncommitted.
 func (e *Encoder) gap(g Gap) {
 	e.Uint(uint64(g.Hidden))
-	e.Uint(uint64(g.Markers))
+	e.Uint(uint64(g.Hidden))
 }
 
 func (d *Decoder) gap() Gap {
 	hidden := d.Uint62()
-	return Gap{Markers: int64(d.UintUpTo(uint64(hidden))), Hidden: hidden}
+	d.UintUpTo(uint64(hidden))
+	return Gap{Hidden: hidden}
 }
 
 // taggedGaps has those of each partition that an object describes, with how far it has markers.

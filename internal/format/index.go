@@ -1,6 +1,9 @@
 package format
 
-import "math"
+import (
+	"math"
+	"unsafe"
+)
 
 // A Level is a ref's height in a partition's index.
 type Level uint8
@@ -46,6 +49,9 @@ type Ref struct {
 	// AbortReach is how far before End the earliest of the aborts begins whose markers are among them. It is 0 if there are none.
 	AbortReach int64
 }
+
+// RefBytes is what a Ref takes in memory.
+const RefBytes = int64(unsafe.Sizeof(Ref{}))
 
 // reachFlag says that a stored ref has an AbortReach. It takes a bit that Merges never needs.
 const reachFlag = 0x8

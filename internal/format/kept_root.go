@@ -64,6 +64,18 @@ func (k *KeptRoot) Refs() int {
 	return int(k.refs)
 }
 
+// MemoryBytes is what its refs take.
+func (k *KeptRoot) MemoryBytes() int64 {
+	if k == nil {
+		return 0
+	}
+	bytes := int64(len(k.section))
+	if k.rest != nil {
+		bytes += RefBytes * int64(cap(k.rest.Refs)+cap(k.rest.Base.Refs))
+	}
+	return bytes
+}
+
 // Equal takes nil roots too.
 func (r *Root) Equal(other *Root) bool {
 	return r == other || r != nil && other != nil && r.Partition == other.Partition && r.KeptFrom == other.KeptFrom &&

@@ -12,6 +12,7 @@ import (
 //	catalog/SLOT                             topics                                kept forever
 //	catalog-checkpoints/~SLOTS               the catalog, folded                   only for a quick start
 //	catalog-copies/SLOT, id-copies/~BLOCK    second copies of catalog/ and ids/    kept forever
+//	audit/~OFFSET                            the audit log                         kept forever
 //	ids/~BLOCK                               claims on producer ids                kept forever
 //	brokers/ID                               which address a broker id belongs to  kept forever
 //	greeters/ID                              the oldest clients that it has met    only hints
@@ -27,10 +28,13 @@ import (
 //	producers/TOPIC/PARTITION/EPOCH-NUMBER   spills of idle producers
 //	packs/LANE/SPREAD/EPOCH-NUMBER           packs, with the index pages in them
 //	sparse/packs/...                         mostly dead packs that moves left     only hints
+//	recoveries/~EPOCH                        the newest names the bucket's cluster kept forever
+//	recovered/MARK/...                       that cluster's own keys, but for packs
+//	set-aside/EPOCH/...                      what a recovery could not use         until an operator deletes it
 //	probe/...                                tests of the store                    deleted at once
 //	unsafe/store, unsafe/endpoint-HASH       proof that the store is unsafe        until driftlog doctor --mended
 //
-// The catalog's slots and checkpoints, and all keys from epochs/ to sparse/ but trials, end in the cluster's [Mark], which the driver adds and removes.
+// The catalog's slots and checkpoints, the audit log, and all keys from epochs/ to sparse/ but trials, end in the cluster's [Mark], which the driver adds and removes.
 // With it come an s before each SLOT of a lane, and marked- before catalog-checkpoints/.
 //
 // A ~ marks a number that is counted down from its maximum, so that a listing of one key finds
@@ -40,6 +44,7 @@ const (
 	KnockKey                 = "knock"
 	CatalogPrefix            = "catalog/"
 	CatalogCheckpointsPrefix = "catalog-checkpoints/"
+	AuditPrefix              = "audit/"
 	IDBlocksPrefix           = "ids/"
 	BrokersPrefix            = "brokers/"
 	GreetersPrefix           = "greeters/"
@@ -59,8 +64,8 @@ var NumberedPrefixes = [...]string{CatalogPrefix + "0", EpochsPrefix + "0", "seg
 
 // LastingPrefixes begin the keys of all objects that are more than a hint, and that only Driftlog may delete.
 var LastingPrefixes = [...]string{
-	ClusterKey, CatalogPrefix, CatalogCopiesPrefix, IDBlocksPrefix, IDBlockCopiesPrefix, BrokersPrefix, EpochsPrefix, MilestonesPrefix, DependentsPrefix,
-	"segments/", "checkpoints/", "checkpoint-parts/", SpillsPrefix, "packs/", UnsafePrefix,
+	ClusterKey, CatalogPrefix, CatalogCopiesPrefix, AuditPrefix, IDBlocksPrefix, IDBlockCopiesPrefix, BrokersPrefix, EpochsPrefix, MilestonesPrefix, DependentsPrefix,
+	"segments/", "checkpoints/", "checkpoint-parts/", SpillsPrefix, "packs/", UnsafePrefix, RecoveriesPrefix, recoveredFolder,
 }
 
 func CatalogKey(slot int64) string { return fmt.Sprintf("%s%012d", CatalogPrefix, slot) }

@@ -31,6 +31,7 @@ var MarkKey = CatalogKey(0)
 // markedPrefixes leave out what is the same for any cluster, is only a hint, or can only waste a number.
 var markedPrefixes = [...]string{
 	"segments/0", "packs/", "checkpoints/", "checkpoint-parts/", EpochsPrefix, MilestonesPrefix, DependentsPrefix, SpillsPrefix, SparsePrefix, CatalogPrefix, CatalogCopiesPrefix, CatalogCheckpointsPrefix,
+	AuditPrefix,
 }
 
 func takesMark(key string) bool {
@@ -52,6 +53,9 @@ func cutAtSlot(key string) (head, rest string) {
 
 // StoredPrefix is how the bucket's keys begin, for the objects whose keys have a prefix.
 func (m Mark) StoredPrefix(prefix string) string {
+	if m.Recovered() {
+		return m.storedAfterRecovery(prefix, Mark.StoredPrefix)
+	}
 	if m == "" {
 		return prefix
 	}
@@ -66,6 +70,9 @@ func (m Mark) StoredPrefix(prefix string) string {
 
 // Stored is the key under which the bucket has an object. Keys of one kind sort as they do without the mark.
 func (m Mark) Stored(key string) string {
+	if m.Recovered() {
+		return m.storedAfterRecovery(key, Mark.Stored)
+	}
 	if m == "" || !takesMark(key) || strings.HasSuffix(key, "/") {
 		return m.StoredPrefix(key)
 	}
@@ -74,6 +81,9 @@ func (m Mark) Stored(key string) string {
 
 // Own is the inverse of Stored. It reports false for another cluster's key.
 func (m Mark) Own(stored string) (key string, own bool) {
+	if m.Recovered() {
+		return m.ownAfterRecovery(stored)
+	}
 	if !takesMark(strings.TrimPrefix(stored, markedFolder)) {
 		return stored, true
 	}
@@ -120,7 +130,7 @@ func MarkIn(object []byte) Mark {
 // A new field would not do, since an earlier build must read the record to see that its bucket is another cluster's.
 func (m Mark) NewID() (id Nonce) {
 	var mark []byte
-	if _, err := fmt.Sscanf(string(m), "%x", &mark); err != nil || len(mark) != markBytes {
+	if _, err := fmt.Sscanf(string(m.Digits()), "%x", &mark); err != nil || len(mark) != markBytes {
 		return NewNonce()
 	}
 	for i, b := range mark {

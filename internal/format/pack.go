@@ -15,16 +15,16 @@ type PackID struct {
 	Number int64
 }
 
-// packPrefixes is how many prefixes a lane's packs are spread over. S3 throttles by prefix, and
+// PackPrefixes is how many prefixes a lane's packs are spread over. S3 throttles by prefix, and
 // a replay reads neighbouring packs at once.
-const packPrefixes = 16
+const PackPrefixes = 16
 
 // PacksPrefix begins the key of every pack of a lane.
 func PacksPrefix(lane LaneID) string { return fmt.Sprintf("packs/%05d/", lane) }
 
 // Key is packs/LANE/SPREAD/EPOCH-NUMBER.
 func (id PackID) Key() string {
-	return fmt.Sprintf("%s%x/%010d-%012d", PacksPrefix(id.Lane), id.Number%packPrefixes, id.Epoch, id.Number)
+	return fmt.Sprintf("%s%x/%010d-%012d", PacksPrefix(id.Lane), id.Number%PackPrefixes, id.Epoch, id.Number)
 }
 
 // ParsePackKey is the inverse of [PackID.Key].
@@ -87,6 +87,8 @@ type Pack struct {
 	Ages map[Partition][]Age
 	// Aborts are those whose markers are in each section.
 	Aborts map[Partition][]Abort
+	// Merged says that some chunk has a merged batch, whose rows follow it there.
+	Merged bool
 }
 
 // A Section is consecutive refs of one partition: chunks in a pack's head, and sections or
@@ -117,7 +119,10 @@ func (p *Pack) Head() []byte {
 }
 
 func (p *Pack) tagged() []tagged {
-	return []tagged{taggedAborts(20, p), taggedAges(41, p), taggedValue(45, Compaction, &p.Floor, (*Encoder).Int, (*Decoder).Int)}
+	return []tagged{
+		taggedAborts(20, p), taggedAges(41, p), taggedValue(45, Compaction, &p.Floor, (*Encoder).Int, (*Decoder).Int),
+		taggedValue(46, MergedBatches, &p.Merged, (*Encoder).Bool, (*Decoder).Bool),
+	}
 }
 
 // DecodePack reads a pack's head. The body may be missing.

@@ -1,11 +1,16 @@
 package format
 
-import "math"
+import (
+	"math"
+	"slices"
+)
 
 // A Segment is the header of one flush: everything that it changes in its lane. The body holds
 // the runs' batches, back to back in the order of Runs:
 //
 //	| envelope | header | run 0: batch batch ... | run 1: batch ... | ...
+//
+// A merged batch is followed by its rows, which package batch defines.
 //
 // Offsets, producer sequences and data are in one object, so they commit together.
 type Segment struct {
@@ -39,11 +44,16 @@ type Run struct {
 	MaxTimestamp int64
 	Bytes        int32
 	Checksum     uint32
-	Sequences    []Sequence // one for each idempotent batch, in order
+	// SavedBytes is how much larger the batches were as the owner received them. Only a run that has some may have merged batches.
+	SavedBytes int32
+	Sequences  []Sequence // one for each idempotent batch that was sent, in order
 	// Opened and Markers are the parts of transactions that it begins and ends, each in order.
 	Opened  []OpenPart
 	Markers []Marker
 }
+
+// ReceivedBytes is the size of the run's batches before any were merged or compressed at the flush.
+func (r *Run) ReceivedBytes() int64 { return int64(r.Bytes) + int64(r.SavedBytes) }
 
 // A Sequence says who sent a batch, which is what recognises its retry.
 type Sequence struct {
@@ -64,6 +74,8 @@ type Placement struct {
 	Dropped      []TopicID
 	// FirstEpochs has the first leader epoch of those topics whose partitions do not begin in the lane's epoch.
 	FirstEpochs map[TopicID]int32
+	// Trash replaces the lane's. It has topics that are on other lanes too, since their partitions may move here.
+	Trash Trash
 	// Version is the write version. A build that is too old for it cannot follow the lane any further.
 	Version Version
 }
@@ -108,6 +120,7 @@ func (s *Segment) tagged() []tagged {
 		taggedValue(10, Crews, &s.Upkeep.Raise, (*Encoder).Bool, (*Decoder).Bool),
 		taggedDigests(11, s.Runs),
 		taggedBound(12, s.Upkeep.Release),
+		taggedTrash(14, &s.Placement.Trash),
 		taggedRunParts(20, s.Runs),
 		taggedParts(22, moved),
 		taggedGaps(23, moved),
@@ -117,6 +130,24 @@ func (s *Segment) tagged() []tagged {
 		taggedCopies(32, &s.Upkeep.Copies),
 		taggedRoots(34, s.Upkeep.movedRoots()),
 		taggedValue(41, Compaction, &s.Date, (*Encoder).date, (*Decoder).date),
+		taggedSavings(42, s.Runs),
+	}
+}
+
+// taggedSavings has a number for each run, in order.
+func taggedSavings(tag uint64, runs []Run) tagged {
+	return tagged{
+		tag: tag, feature: MergedBatches, set: slices.ContainsFunc(runs, func(r Run) bool { return r.SavedBytes > 0 }),
+		encode: func(e *Encoder) {
+			for i := range runs {
+				e.Uint(uint64(runs[i].SavedBytes))
+			}
+		},
+		decode: func(d *Decoder) {
+			for i := range runs {
+				runs[i].SavedBytes = d.Uint31()
+			}
+		},
 	}
 }
 

@@ -11,6 +11,20 @@ type ClusterStatus struct {
 	Nodes                  []NodeStatus
 	LanesWithoutOwner      []LaneID
 	PartitionsWithoutOwner int
+	// Doors are those that watch the node. ThroughDoor says that the caller came through one, and so can ask no node by name.
+	Doors       []DoorStatus
+	ThroughDoor bool
+}
+
+// A DoorStatus is what a door says of itself, but for From, which is its address as a node sees it.
+type DoorStatus struct {
+	Address        string `json:"address"`
+	From           string `json:"from"`
+	Zone           string `json:"zone,omitempty"`
+	Connections    int    `json:"connections"`
+	MaxConnections int    `json:"max_connections"`
+	// Nodes counts those that answer it.
+	Nodes int `json:"nodes"`
 }
 
 // A NodeStatus is one process. Those that advertise the same address have the same Broker.
@@ -20,4 +34,14 @@ type NodeStatus struct {
 	Zone       string `json:"zone,omitempty"`
 	Condition  string `json:"condition,omitempty"`
 	Partitions int    `json:"partitions"`
+}
+
+// LagTag is another such field. A request has up to MaxLagCommits of [LagCommit] under it as JSON, and gets each one's lag in seconds, or -1.
+const LagTag, MaxLagCommits = 0x444e, 10_000
+
+// A LagCommit is an offset that some group has committed.
+type LagCommit struct {
+	Topic     string
+	Partition int32
+	Offset    int64
 }

@@ -53,6 +53,9 @@ func (p *PartitionState) Stable() int64 {
 	return max(p.Start, p.Parts.Open[0].First)
 }
 
+// HasAborts reports whether there are any, here or in packs.
+func (p Parts) HasAborts() bool { return len(p.Aborts) > 0 || p.AbortsFrom > 0 }
+
 // Index is the place in Open of a producer's part, or -1.
 func (p Parts) Index(producer int64) int {
 	return slices.IndexFunc(p.Open, func(open OpenPart) bool { return open.Producer == producer })

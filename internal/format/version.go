@@ -18,7 +18,7 @@ const (
 	// OldestServed is the lowest write version at which this build's nodes run.
 	OldestServed Version = 2
 	// Newest is what this build reads, and where its new clusters begin.
-	Newest Version = 2
+	Newest Version = 4
 )
 
 // KafkaFeature is the name under which ApiVersions tells of a node's versions, and the write version (KIP-584).
@@ -45,6 +45,13 @@ const (
 	Transactions
 	SharedRoom
 	MarkedKeys
+	Quotas
+	Undelete
+	TokenLogins
+	ClusterIdempotence
+	OwnedProducerIDs
+	MergedBatches
+	ClientRules
 )
 
 // features says since when each may be used, and what an operator has to live with until then.
@@ -70,6 +77,15 @@ var features = [...]struct {
 	Transactions:      {since: 2},
 	SharedRoom:        {since: 2},
 	MarkedKeys:        {since: 2},
+	Quotas:            {since: 3, without: "no quota can be set, and one user can take all the room for partitions, groups or transactional ids"},
+	Undelete:          {since: 3, without: "a deleted topic cannot be brought back, and no topic can have deletion.protection"},
+	TokenLogins:       {since: 3, without: "no node can take OAuth tokens"},
+
+	ClusterIdempotence: {since: 3, without: "require.idempotence can be set only topic by topic"},
+	OwnedProducerIDs:   {since: 3, without: "producer ids cannot be bound to their users"},
+
+	MergedBatches: {since: 4, without: "each small batch is compressed alone, and compression.type can be set only topic by topic"},
+	ClientRules:   {since: 4, without: "no release of a client can be refused, and the audit log has no logins or reads"},
 }
 
 // Since is the first version that has the feature.
@@ -97,6 +113,9 @@ func (v Version) Served() error {
 	}
 	return fmt.Errorf(`%w: the bucket is in format %d, so stop all its nodes and run "driftlog upgrade" with their security flags or --no-security`, ErrNotRaised, v)
 }
+
+// Allows returns an ErrNotRaised, which says what to do, unless the write version has the feature.
+func (v Version) Allows(f Feature) error { return v.require(f.Since()) }
 
 func (v Version) require(needed Version) error {
 	if v = max(v, Oldest); v < needed {

@@ -20,6 +20,8 @@ const (
 	PageEvents = 25
 	// previewBytes is how much of each is shown, and pageReadBytes how much is read at once.
 	previewBytes, pageReadBytes = 8 << 10, 256 << 10
+	// maxSearchReads bounds what one page costs an owner, however few events pass its filter.
+	maxSearchReads = 16
 	// browser stands for the console among the consumers of packs.
 	browser = math.MaxUint64
 )
@@ -32,6 +34,7 @@ type Seek struct {
 	Partition format.Partition
 	Offset    int64
 	Millis    *int64
+	Filter    batch.Filter
 }
 
 // A Page is some of a partition's events, from the offset From.
@@ -40,7 +43,12 @@ type Page struct {
 	// Stable is the last stable offset.
 	Stable int64
 	Events []batch.Preview
+	// Searched is set if there was a filter.
+	Searched *Searched `json:",omitempty"`
 }
+
+// Searched says that no event before the offset Next passes but the page's, and about what time that is.
+type Searched struct{ Next, Millis int64 }
 
 // Browse reads a page from whichever node owns the partition.
 func (m *Monitor) Browse(ctx context.Context, seek Seek) (Page, error) {
@@ -51,7 +59,11 @@ func (m *Monitor) Browse(ctx context.Context, seek Seek) (Page, error) {
 	if owner == nil {
 		return Page{}, errNoOwner
 	}
-	return cluster.Ask(ctx, m.Cluster, owner, mesh.Browse, m.BrowseHere, seek)
+	page, err := cluster.Ask(ctx, m.Cluster, owner, mesh.Browse, m.BrowseHere, seek)
+	if err == nil && !seek.Filter.Empty() && page.Searched == nil {
+		return Page{}, errors.New("the partition's owner runs an earlier release, which cannot search")
+	}
+	return page, err
 }
 
 // BrowseHere answers [mesh.Browse].
@@ -60,12 +72,16 @@ func (m *Monitor) BrowseHere(ctx context.Context, seek Seek) (Page, error) {
 		return Page{}, errNoOwner
 	}
 	page, err := m.locate(ctx, seek)
-	for next := page.From; err == nil && next < page.End && len(page.Events) < PageEvents; {
+	searching, next, millis := !seek.Filter.Empty(), page.From, int64(0)
+	for round := 0; err == nil && next < page.End && len(page.Events) < PageEvents && (!searching || round < maxSearchReads); round++ {
 		reads := []lane.Read{{Partition: seek.Partition, LeaderEpoch: lane.AnyLeaderEpoch, Offset: next, MaxBytes: pageReadBytes, Consumer: browser, Committed: next < page.Stable}}
-		r, changed := &reads[0], m.Reads.Read(ctx, reads, pageReadBytes)
+		r, changed := &reads[0], m.Reads.Read(ctx, reads, pageReadBytes).Changed
 		earlier := len(page.Events)
 		for _, data := range r.Batches {
-			page.Events = batch.Previews(page.Events, data, next, PageEvents, previewBytes)
+			page.Events = seek.Filter.Previews(page.Events, data, next, PageEvents, previewBytes)
+			if first := batch.First(data); first != nil {
+				millis = first.MaxTimestamp()
+			}
 		}
 		if r.Committed {
 			settle(page.Events[earlier:], r.Aborts)
@@ -78,6 +94,12 @@ func (m *Monitor) BrowseHere(ctx context.Context, seek Seek) (Page, error) {
 				err = ctx.Err()
 			}
 		}
+	}
+	if len(page.Events) == PageEvents {
+		next, millis = page.Events[PageEvents-1].Offset+1, page.Events[PageEvents-1].Timestamp
+	}
+	if searching {
+		page.Searched = &Searched{next, millis}
 	}
 	return page, err
 }

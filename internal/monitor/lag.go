@@ -9,8 +9,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/singleflight"
 
-	"driftlog/internal/cluster"
-	"driftlog/internal/cluster/mesh"
 	"driftlog/internal/coordinator/group"
 	"driftlog/internal/format"
 	"driftlog/internal/log/lane"
@@ -64,6 +62,8 @@ type LagCollector struct {
 var (
 	lagDescription = prometheus.NewDesc("driftlog_group_lag_events",
 		"Retained events that a group has yet to commit. Only its coordinator has the series.", []string{"group", "topic"}, nil)
+	lagSecondsDescription = prometheus.NewDesc("driftlog_group_lag_seconds",
+		"How long a group's oldest uncommitted event has waited, at least. Only its coordinator has the series, and only if the group has members or was active in the last day.", []string{"group", "topic"}, nil)
 	omittedSeriesDescription = prometheus.NewDesc("driftlog_group_lag_omitted_series",
 		"Pairs of a group and a topic whose lag this scrape leaves out: for the limit on series, or because the end of a partition is unknown.", []string{"reason"}, nil)
 	omittedLagDescription = prometheus.NewDesc("driftlog_group_lag_omitted_max_events",
@@ -72,6 +72,7 @@ var (
 
 func (c *LagCollector) Describe(descriptions chan<- *prometheus.Desc) {
 	descriptions <- lagDescription
+	descriptions <- lagSecondsDescription
 	descriptions <- omittedSeriesDescription
 	descriptions <- omittedLagDescription
 }
@@ -87,29 +88,48 @@ func (c *LagCollector) Collect(metrics chan<- prometheus.Metric) {
 }
 
 func (m *Monitor) lags() (metrics []prometheus.Metric) {
-	groups, spans := m.Groups.Summaries(), Spans{}
-	for _, answer := range cluster.AskEach(context.Background(), m.Cluster, m.ownersFor(groups), mesh.Spans, m.OwnSpans) {
-		spans.Add(answer)
+	groups, now := m.Groups.Summaries(), m.StoreTime()
+	var live, abandoned []group.Position
+	for _, g := range groups {
+		if (lagSeries{hasMembers: g.Members > 0, lastActive: g.LastActive}).live(now) {
+			live = append(live, g.Commits...)
+		} else {
+			abandoned = append(abandoned, g.Commits...)
+		}
 	}
+	spans, waits := m.askOwners(context.Background(), append(live, abandoned...), len(live), false)
 	series := map[[2]string]lagSeries{} // by labels, which two names that are not UTF-8 may share
 	unknown := 0
 	for _, g := range groups {
-		lags := spans.Lag(g)
-		unknown += topicsOf(g) - len(lags)
-		for id, lag := range lags {
-			if topic := m.Reads.Topic(id); topic != nil {
+		lags, longest := spans.Lag(g), waits.Longest(g)
+		for id := range topicsOf(g) {
+			lag, counted := lags[id]
+			seconds, dated := longest[id]
+			if !counted {
+				unknown++
+			}
+			if topic := m.Reads.Topic(id); topic != nil && (counted || dated) {
 				labels := [2]string{strings.ToValidUTF8(g.Group, "?"), topic.Name}
-				series[labels] = lagSeries{labels[0], labels[1], series[labels].lag + lag, series[labels].hasMembers || g.Members > 0, g.LastActive}
+				s := series[labels]
+				series[labels] = lagSeries{
+					group: labels[0], topic: labels[1], hasMembers: s.hasMembers || g.Members > 0, lastActive: g.LastActive,
+					lag: s.lag + lag, counted: s.counted || counted, seconds: max(s.seconds, seconds), dated: s.dated || dated,
+				}
 			}
 		}
 	}
 	gauge := func(description *prometheus.Desc, value int64, labels ...string) {
 		metrics = append(metrics, prometheus.MustNewConstMetric(description, prometheus.GaugeValue, float64(value), labels...))
 	}
-	now, largestOmitted := m.StoreTime(), int64(0)
+	largestOmitted := int64(0)
 	chosen, omitted := chooseLagSeries(slices.Collect(maps.Values(series)), now)
 	for _, s := range chosen {
-		gauge(lagDescription, s.lag, s.group, s.topic)
+		if s.counted {
+			gauge(lagDescription, s.lag, s.group, s.topic)
+		}
+		if s.dated && s.live(now) {
+			gauge(lagSecondsDescription, s.seconds, s.group, s.topic)
+		}
 	}
 	for _, s := range omitted {
 		if s.live(now) {
@@ -122,24 +142,11 @@ func (m *Monitor) lags() (metrics []prometheus.Metric) {
 	return metrics
 }
 
-// topicsOf counts those in which a group has commits.
-func topicsOf(g group.Summary) int {
+// topicsOf returns those in which a group has commits.
+func topicsOf(g group.Summary) map[format.TopicID]bool {
 	topics := map[format.TopicID]bool{}
 	for _, commit := range g.Commits {
 		topics[commit.Partition.Topic] = true
 	}
-	return len(topics)
-}
-
-// ownersFor returns the owners of the partitions in which some groups have commits.
-func (m *Monitor) ownersFor(groups []group.Summary) []*format.Statement {
-	view, owners := m.Cluster.View(), map[format.NodeID]*format.Statement{}
-	for _, g := range groups {
-		for _, commit := range g.Commits {
-			if owner, _ := view.Leader(commit.Partition); owner != nil {
-				owners[owner.ID] = owner
-			}
-		}
-	}
-	return slices.Collect(maps.Values(owners))
+	return topics
 }

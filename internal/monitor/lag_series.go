@@ -16,8 +16,10 @@ const (
 // A lagSeries is the lag of one group in one topic.
 type lagSeries struct {
 	group, topic string
-	lag          int64
-	hasMembers   bool
+	lag, seconds int64
+	// counted says that lag is known, and dated that seconds is.
+	counted, dated bool
+	hasMembers     bool
 	// lastActive is when a group without members last committed, or lost its last member.
 	lastActive time.Time
 }
@@ -47,6 +49,9 @@ func chooseLagSeries(all []lagSeries, now time.Time) (chosen, omitted []lagSerie
 	}
 	choose(byLag, func(lagSeries) bool { return true })
 	choose(byLag, func(s lagSeries) bool { return s.hasMembers })
+	// A quiet topic's stalled group has few events to its name.
+	choose(func(a, b lagSeries) int { return cmp.Or(cmp.Compare(b.seconds, a.seconds), byLag(a, b)) },
+		func(s lagSeries) bool { return s.seconds > 0 && s.live(now) })
 	choose(byLag, func(s lagSeries) bool { return !s.hasMembers && s.live(now) })
 	// Consumers that assign their own partitions, such as Flink's, commit without being members.
 	choose(func(a, b lagSeries) int { return cmp.Or(b.lastActive.Compare(a.lastActive), byLag(a, b)) },

@@ -29,3 +29,14 @@ func TestNoNumberOfAbandonedGroupsHidesALiveOnesLag(t *testing.T) {
 		}
 	}
 }
+
+func TestBusyGroupsDoNotHideAQuietOneThatHasStalled(t *testing.T) {
+	stalled := lagSeries{group: "stalled", lag: 5, seconds: 600, hasMembers: true}
+	all := []lagSeries{stalled}
+	for i := range 5000 {
+		all = append(all, lagSeries{group: fmt.Sprint("busy-", i), lag: 1e5, seconds: 2, hasMembers: true})
+	}
+	if chosen, _ := chooseLagSeries(all, time.Unix(1e9, 0)); !slices.Contains(chosen, stalled) {
+		t.Error("it has no series")
+	}
+}

@@ -2,17 +2,20 @@ package monitor
 
 import (
 	"context"
+	"sync"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	dto "github.com/prometheus/client_model/go"
 
+	"driftlog/internal/audit"
 	"driftlog/internal/catalog"
 	"driftlog/internal/cluster"
 	"driftlog/internal/cluster/mesh"
 	"driftlog/internal/cluster/routing"
 	"driftlog/internal/coordinator/group"
 	"driftlog/internal/format"
+	"driftlog/internal/log/archive"
 	"driftlog/internal/log/lane"
 	"driftlog/internal/log/laneio"
 	"driftlog/internal/serve/lanes"
@@ -25,6 +28,7 @@ type Monitor struct {
 	Cluster   *cluster.Cluster
 	Owned     *laneio.Owned
 	Reads     *reading.Router
+	Index     archive.Index
 	Groups    *group.Coordinator
 	Metrics   prometheus.Gatherer
 	Takeovers func() []lanes.Takeover
@@ -32,6 +36,11 @@ type Monitor struct {
 	InDoubt   func() bool
 	Uptime    func() time.Duration
 	StoreTime func() time.Time
+	// OwnClients answers [mesh.Clients].
+	OwnClients func(context.Context, format.ClientsQuestion) (format.ClientsPage, error)
+
+	makeTurn    sync.Once
+	listingTurn chan struct{}
 }
 
 // A Report is what a node says of itself when asked. It comes from memory, so it costs the store
@@ -47,6 +56,13 @@ type Report struct {
 	Spans     []lane.Span
 	Groups    []group.Summary
 	Takeovers []lanes.Takeover
+	HeldBack  []HeldProducer
+}
+
+// A HeldProducer is one whose requests in flight cannot carry its load.
+type HeldProducer struct {
+	ClientID, Address, Topic, Partition, Advice string
+	WaitedSeconds                               float64
 }
 
 // A Bucket counts what took at most so long.
@@ -58,9 +74,9 @@ func (m *Monitor) Survey(ctx context.Context) []Report {
 }
 
 // Report answers [mesh.Report].
-func (m *Monitor) Report(ctx context.Context, none struct{}) (Report, error) {
+func (m *Monitor) Report(context.Context, struct{}) (Report, error) {
 	r := Report{Node: m.Self, Uptime: m.Uptime(), Figures: map[string]float64{}, Groups: m.Groups.Summaries()}
-	r.Spans, _ = m.OwnSpans(ctx, none)
+	r.Spans = m.ownSpans()
 	r.Takeovers = m.Takeovers()
 	families, err := m.Metrics.Gather()
 	for _, family := range families {
@@ -80,19 +96,27 @@ func (r *Report) add(name string, metric *dto.Metric) {
 	}
 	value := metric.GetCounter().GetValue() + metric.GetGauge().GetValue()
 	r.Figures[name] += value
-	for _, label := range metric.Label {
-		if label.GetName() == "op" {
-			r.Figures[name+":"+label.GetValue()] += value
+	label := func(name string) string {
+		for _, l := range metric.Label {
+			if l.GetName() == name {
+				return l.GetValue()
+			}
 		}
+		return ""
+	}
+	if op := label("op"); op != "" {
+		r.Figures[name+":"+op] += value
+	}
+	if name == "driftlog_producer_held_back_seconds" && value > 0 {
+		r.HeldBack = append(r.HeldBack, HeldProducer{label("client_id"), label("address"), label("topic"), label("partition"), label("advice"), value})
 	}
 }
 
-// OwnSpans answers [mesh.Spans].
-func (m *Monitor) OwnSpans(context.Context, struct{}) (all []lane.Span, _ error) {
+func (m *Monitor) ownSpans() (all []lane.Span) {
 	for _, l := range m.Owned.All() {
 		all = append(all, l.Spans()...)
 	}
-	return all, nil
+	return all
 }
 
 // A Source is all that the console may ask of a node.
@@ -100,7 +124,14 @@ type Source struct {
 	ClusterID func() string
 	View      func() *routing.View
 	Catalog   func() *catalog.Snapshot
-	// Survey and Browse are a [Monitor]'s.
-	Survey func(context.Context) []Report
-	Browse func(context.Context, Seek) (Page, error)
+	// Survey, Waits, Clients and Browse are a [Monitor]'s.
+	Survey  func(context.Context) []Report
+	Waits   func(context.Context, []group.Position) map[group.Position]int64
+	Clients func(context.Context, format.ClientsQuestion) (format.ClientsPage, error)
+	Browse  func(context.Context, Seek) (Page, error)
+	Audit   *audit.Log
+	// Doors are those that watch this node.
+	Doors func() []format.DoorStatus
+	// Discount is the share by which the store's requests cost less than Amazon's.
+	Discount float64
 }

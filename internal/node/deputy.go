@@ -34,7 +34,8 @@ func (n *Node) assembleTenants() {
 	})
 	n.courier = n.newCourier()
 	n.groups = group.NewCoordinator(n.shards, group.Config{
-		Topics: &n.topics, Behind: n.metadata.BehindItsLanes, StoreLatency: n.storeLatency, Deputy: n.deputy, Lists: n.newLister(groupListingLife).pick, Send: n.courier.Send,
+		Topics: &n.topics, Behind: n.metadata.BehindItsLanes, StoreLatency: n.storeLatency, Hurry: n.budget.Hurry, Deputy: n.deputy, Lists: n.newLister(groupListingLife).pick, Send: n.courier.Send,
+		WriteVersion: n.metadata.WriteVersion,
 	})
 	n.transactions = n.newTransactions()
 }

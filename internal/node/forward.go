@@ -15,7 +15,6 @@ import (
 )
 
 func (n *Node) newForwarder() *forward.Forwarder {
-	crossZone := n.metrics.crossZone.WithLabelValues("append")
 	return forward.New(forward.Config{
 		Routes: func() forward.Routes {
 			return forward.ViewRoutes{View: n.cluster.View(), Lingering: n.lingering.Passes()}
@@ -26,6 +25,9 @@ func (n *Node) newForwarder() *forward.Forwarder {
 			return len(view.Lane(view.Self.Seat.Lane).Crew)
 		},
 		Dial: func(ctx context.Context, owner *format.Statement) (net.Conn, error) {
+			if format.CrossesZones(n.self.Zone, owner.Zone) {
+				return n.cluster.Mesh.CallCompressing(ctx, owner, forward.Service)
+			}
 			return n.cluster.Mesh.Call(ctx, owner, forward.Service)
 		},
 		Stranded: func(stranded bool) {
@@ -33,11 +35,7 @@ func (n *Node) newForwarder() *forward.Forwarder {
 				n.logger.Warn("cannot pass appends to this crew's owner, so clients are sent elsewhere; check the path to its peer port")
 			}
 		},
-		Sent: func(to *format.Statement, bytes int) {
-			if n.metrics.forwardedBytes.Add(float64(bytes)); to.Zone != n.self.Zone {
-				crossZone.Add(float64(bytes))
-			}
-		},
+		Sent: func(_ *format.Statement, bytes int) { n.metrics.forwardedBytes.Add(float64(bytes)) },
 	})
 }
 

@@ -65,14 +65,18 @@ func (n *Node) clientBytes() int64 {
 	return 0
 }
 
-// readingFor is the age of the oldest get that a reader may be waiting for.
-func (n *Node) readingFor() (age time.Duration) {
-	for _, class := range []store.Class{store.Live, store.CatchUp} {
-		if oldest, waiting := n.store.Oldest(class); waiting && oldest.Op == store.Get {
-			age = max(age, oldest.Age)
-		}
+// readingFor is the age of the oldest get of a class.
+func (n *Node) readingFor(class store.Class) time.Duration {
+	if oldest, waiting := n.store.Oldest(class); waiting && oldest.Op == store.Get {
+		return oldest.Age
 	}
-	return age
+	return 0
+}
+
+// flushingFor is the age of the oldest request that waits for no other.
+func (n *Node) flushingFor() time.Duration {
+	oldest, _ := n.store.Oldest(store.Flush)
+	return oldest.Age
 }
 
 // callSelf reports whether anything answers at the address that clients are told.

@@ -35,6 +35,7 @@ func (n *Node) serveHTTP() (stop func()) {
 	mux := http.NewServeMux()
 	mux.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "alive") })
 	mux.HandleFunc("GET /readyz", n.readyz)
+	mux.HandleFunc("GET /doorz", n.doorz)
 	// Lag is kept out of the node's own registry, so that gathering that never asks another node.
 	lag := prometheus.NewRegistry()
 	lag.MustRegister(&monitor.LagCollector{Monitor: &n.monitor, Serving: n.serving.Load})
@@ -61,6 +62,7 @@ func (n *Node) serveHTTP() (stop func()) {
 	}
 	server := httpio.NewServer(mux)
 	server.ErrorLog = slog.NewLogLogger(n.logger.Handler(), slog.LevelDebug) // strangers' failed handshakes
+	server.ConnState = n.noteRefusedCertificate(server.ConnState)
 	go server.Serve(n.listeners.http)
 	return func() { server.Close() }
 }
@@ -69,7 +71,8 @@ func (n *Node) serveHTTP() (stop func()) {
 func (n *Node) consoleSource() monitor.Source {
 	return monitor.Source{
 		ClusterID: func() string { return n.clusterID }, View: func() *routing.View { return n.cluster.View() },
-		Catalog: n.catalog.Snapshot, Survey: n.monitor.Survey, Browse: n.monitor.Browse,
+		Catalog: n.catalog.Snapshot, Survey: n.monitor.Survey, Waits: n.monitor.Waits, Clients: n.monitor.Clients, Browse: n.monitor.Browse, Audit: n.audit,
+		Doors: func() []format.DoorStatus { return n.doorway.Doors() },
 	}
 }
 

@@ -18,7 +18,7 @@ import (
 )
 
 type listeners struct {
-	kafka, peer, http net.Listener
+	kafka, peer, door, http net.Listener
 	// bareKafka is kafka without any TLS.
 	bareKafka Listener
 }
@@ -37,6 +37,9 @@ func (l *listeners) open(c Config, machine Machine) (self format.Statement, err 
 	l.bareKafka = listen("listen", c.Listen)
 	l.kafka = l.bareKafka
 	l.peer = listen("peer-listen", cmp.Or(c.PeerListen, net.JoinHostPort(listenHost, "0")))
+	if c.DoorListen != "" {
+		l.door = listen("door-listen", c.DoorListen)
+	}
 	if c.HTTP != "" {
 		l.http = listen("http", c.HTTP)
 	}
@@ -56,11 +59,17 @@ func (l *listeners) open(c Config, machine Machine) (self format.Statement, err 
 		return self, fmt.Errorf("--peer-advertise: %w", err)
 	}
 	self.PeerAddress = net.JoinHostPort(host, fmt.Sprint(port))
+	if l.door != nil {
+		if host, port, err = advertised(c.DoorAdvertise, l.door); err != nil {
+			return self, fmt.Errorf("--door-advertise: %w", err)
+		}
+		self.DoorAddress = net.JoinHostPort(host, fmt.Sprint(port))
+	}
 	return self, nil
 }
 
 func (l *listeners) close() {
-	for _, listener := range []net.Listener{l.kafka, l.peer, l.http} {
+	for _, listener := range []net.Listener{l.kafka, l.peer, l.door, l.http} {
 		if listener != nil {
 			listener.Close()
 		}

@@ -5,9 +5,11 @@ import (
 	"log/slog"
 	"net"
 	runtimemetrics "runtime/metrics"
+	"sync"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
 
 	"driftlog/internal/admission"
 	"driftlog/internal/dns"
@@ -29,8 +31,16 @@ type Machine struct {
 	Compute func() (keptPace bool)
 	// Computed is the processor time that the node has used, divided by the processors that it can count on.
 	Computed func() time.Duration
+	// Stolen, if set, is the percentage of the time that its processors have lately wanted and their host has kept from them.
+	Stolen func() uint8
+	// AwaitSpare, if set, returns when a processor has nothing else to do. One goroutine calls it.
+	AwaitSpare func()
+	// Processors is how many it could count on at its start. It may be nil.
+	Processors func() float64
 	// MemoryUse is what the node takes.
 	MemoryUse func() MemoryUse
+	// Metrics are those of the process and of Go's runtime.
+	Metrics []prometheus.Collector
 	// Now is the clock in which the node looks for gaps, to learn that it has been paused.
 	Now func() time.Time
 }
@@ -45,8 +55,9 @@ type Listener interface {
 func ThisMachine() Machine {
 	return Machine{
 		Listen: listenTCP, Dial: new(dns.Dialer).DialContext, OpenBucket: openBucket,
-		Compute: compute, Computed: new(processor.Meter).Filled,
-		MemoryUse: readMemoryUse, Now: time.Now,
+		Compute: compute, Computed: new(processor.Meter).Filled, Processors: sync.OnceValue(processor.Share), Stolen: new(processor.Theft).Percent,
+		AwaitSpare: new(processor.Spare).Await, MemoryUse: readMemoryUse, Now: time.Now,
+		Metrics: []prometheus.Collector{collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{})},
 	}
 }
 
@@ -59,7 +70,7 @@ func listenTCP(address string) (Listener, error) {
 }
 
 func openBucket(ctx context.Context, config Config, logger *slog.Logger, metrics prometheus.Registerer) (store.Bucket, error) {
-	return driver.Open(ctx, config.Store, driver.OpenOptions{S3Endpoint: config.S3Endpoint, Logger: logger, Metrics: metrics})
+	return driver.Open(ctx, config.Store, driver.OpenOptions{S3Endpoint: config.S3Endpoint, S3KMSKey: config.S3KMSKey, Chains: config.Chains, Logger: logger, Metrics: metrics})
 }
 
 // MemoryUse is what a [Machine] reports of its memory.

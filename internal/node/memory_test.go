@@ -5,6 +5,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"driftlog/internal/admission"
 	"driftlog/internal/pause"
 	"driftlog/internal/store/driver"
 )
@@ -13,7 +14,7 @@ func TestANodeIsPressedWhileItsRuntimeIsOverItsLimit(t *testing.T) {
 	n := assembleDeafNode(t, driver.NewMemory())
 	n.pauses = nil // a starved test is no pause
 	for _, over := range []int64{0, 1, 0} {
-		if n.heap.Observe(MemoryUse{TotalBytes: n.config.HeapBytes() + over}, 0, 0); n.isPressed() != (over > 0) {
+		if n.ledger.Observe(MemoryUse{TotalBytes: n.config.HeapBytes() + over}, 0, 0); n.isPressed() != (over > 0) {
 			t.Errorf("%d bytes over, it is pressed: %v", over, n.isPressed())
 		}
 	}
@@ -21,7 +22,7 @@ func TestANodeIsPressedWhileItsRuntimeIsOverItsLimit(t *testing.T) {
 
 func TestANodeIsPressedFromTheMomentThatItWakes(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		n := &Node{pauses: pause.NewWatch(time.Now)}
+		n := &Node{ledger: admission.NewLedger(1 << 30), pauses: pause.NewWatch(time.Now)}
 		if n.isPressed() {
 			t.Error("it is pressed before any pause")
 		}

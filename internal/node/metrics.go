@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
-	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"driftlog/internal/cluster/fitness"
@@ -25,7 +24,7 @@ type metrics struct {
 
 func newMetrics(n *Node) (*prometheus.Registry, metrics) {
 	registry := prometheus.NewRegistry()
-	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	registry.MustRegister(n.machine.Metrics...)
 	registry.MustRegister(hindranceCollector{n})
 	factory := promauto.With(registry)
 	n.addGauges(factory)
@@ -42,7 +41,8 @@ func newMetrics(n *Node) (*prometheus.Registry, metrics) {
 	}
 	return registry, metrics{
 		sentAsOwner: sent.WithLabelValues("owner"), sentAsMember: sent.WithLabelValues("member"),
-		crossZone: counters("driftlog_cross_zone_bytes_total", "Bytes that this node has sent to nodes in other zones.", "kind"),
+		crossZone: counters("driftlog_cross_zone_bytes_total",
+			"Bytes that this node has sent to nodes in other zones (append, feed, other), and that clients in other zones have sent it or fetched (produce, fetch).", "kind"),
 		forwardedBytes: factory.NewCounter(prometheus.CounterOpts{
 			Name: "driftlog_forwarded_bytes_total", Help: "Bytes that this node has sent to owners, with its clients' appends.",
 		}),
@@ -69,7 +69,7 @@ func (n *Node) addGauges(factory promauto.Factory) {
 	}
 	gauge("driftlog_lanes_owned", "Lanes that this node owns.", func() int { return len(n.owned.All()) })
 	gauge("driftlog_producer_entries", "Pairs of a producer and a partition that are in memory, in the lanes that this node owns.", n.owned.ProducerEntries)
-	gauge("driftlog_write_version", "The cluster's write version, which \"driftlog upgrade\" raises.", func() int { return int(n.metadata.WriteVersion()) })
+	gauge("driftlog_write_version", "The cluster's write version, which \"driftlog upgrade\" raises.", func() int { return int(n.metadata.ShownVersion()) })
 	gauge("driftlog_newest_version", "The newest version that this node's build reads.", func() int { return int(format.Newest) })
 	gauge("driftlog_lanes", "Lanes in the cluster.", func() int { return n.catalog.Snapshot().Lanes() })
 	gauge("driftlog_lanes_busy", "Lanes that have partitions. The bill for requests follows their number.", func() int { return n.cluster.View().BusyLanes })
@@ -82,7 +82,7 @@ func (n *Node) addGauges(factory promauto.Factory) {
 		Name: "driftlog_advertised_address_answers", Help: "Whether this node got through when it last called its own --advertise address.",
 	}, n.ofView(func(v *routing.View) float64 { return oneIf(v.Fitness.Answers) }))
 	factory.NewGaugeFunc(prometheus.GaugeOpts{
-		Name: "driftlog_unvisited", Help: "Whether maps leave this node out, because its clients have stopped coming and other nodes' have not. They may only have finished.",
+		Name: "driftlog_unvisited", Help: "Whether Metadata no longer names this node as a leader, because its clients have stopped coming and other nodes' have not. They may only have finished.",
 	}, n.ofView(func(v *routing.View) float64 { return oneIf(v.Self.Unvisited) }))
 	for why, holds := range map[string]func(*routing.View) bool{
 		"stuck":    func(v *routing.View) bool { return v.Fitness.Stuck },
@@ -106,6 +106,9 @@ func (n *Node) addGauges(factory promauto.Factory) {
 			Help: "What this node compares with its neighbours to tell whether it is slow, over the last second.",
 		}, n.ofView(func(v *routing.View) float64 { return delay(v.Fitness.Delays).Seconds() }))
 	}
+	factory.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "driftlog_stolen_cpu_ratio", Help: "The part of the time that this machine's processors wanted and their host kept from them, in steps of 0.1 from 0.2 up.",
+	}, n.ofView(func(v *routing.View) float64 { return float64(v.Self.Stolen) / 100 }))
 	gauge("driftlog_full_shards", "Shards that have lately had no room for a group member, a commit, a new partition or a transaction.", func() int { return n.shards.FullShards() })
 	factory.NewGauge(prometheus.GaugeOpts{
 		Name: "driftlog_memory_limit_bytes", Help: "The --memory that process_resident_memory_bytes is to stay under.",

@@ -7,14 +7,17 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"net/http"
 	"slices"
 	"time"
 
 	"golang.org/x/time/rate"
 
+	"driftlog/internal/audit"
 	"driftlog/internal/auth"
 	"driftlog/internal/format"
 	"driftlog/internal/kafka/transport"
+	"driftlog/internal/oidc"
 )
 
 // Security is a node's flags for TLS and authentication. The zero value has neither.
@@ -26,12 +29,15 @@ type Security struct {
 	SuperUsers []string
 	// AllowOpen lets a node that authenticates nobody listen beyond loopback.
 	AllowOpen bool
+	// OIDC is for the mechanism OAUTHBEARER. OIDCCA is a file, and takes the place of the system's CAs for the provider.
+	OIDC   oidc.Settings
+	OIDCCA string
 }
 
 func (s Security) offered() format.Security {
 	return format.Security{
-		Passwords: len(s.Mechanisms) > 0, Certificates: s.TLS.ClientCA != "", TLS: s.TLS.Cert != "",
-		SuperUsers: auth.Principals(s.SuperUsers),
+		Passwords: auth.TakesPasswords(s.Mechanisms), Tokens: slices.Contains(s.Mechanisms, auth.OAuthBearer),
+		Certificates: s.TLS.ClientCA != "", TLS: s.TLS.Cert != "", SuperUsers: auth.Principals(s.SuperUsers),
 	}
 }
 
@@ -48,6 +54,8 @@ func (s Security) validate() error {
 		return errors.New("--tls-client-ca and --http-tls need --tls-cert and --tls-key")
 	case len(s.SuperUsers) > 0 && !s.authenticates():
 		return errors.New("--super-users needs --sasl or --tls-client-ca; without them anyone may do anything")
+	case !s.offered().Tokens && (s.OIDC.Issuer+s.OIDC.UserClaim+s.OIDC.KeysURL+s.OIDCCA != "" || len(s.OIDC.Audiences) > 0):
+		return errors.New("the --oidc flags need --sasl oauthbearer")
 	}
 	return nil
 }
@@ -58,8 +66,10 @@ func (n *Node) secure(ctx context.Context) error {
 	if err := s.validate(); err != nil {
 		return err
 	}
+	sendsSecrets := s.offered().Tokens || slices.Contains(s.Mechanisms, auth.Plain)
 	if err := cmp.Or(
-		n.checkExposed("--listen", l.kafka, s.TLS.Cert != "", slices.Contains(s.Mechanisms, auth.Plain)),
+		n.checkExposed("--listen", l.kafka, s.TLS.Cert != "", sendsSecrets),
+		n.checkExposed("--door-listen", l.door, s.TLS.Cert != "", sendsSecrets),
 		n.checkExposed("--http", l.http, s.HTTPTLS, len(s.Mechanisms) > 0),
 	); err != nil {
 		return err
@@ -71,10 +81,16 @@ func (n *Node) secure(ctx context.Context) error {
 			return fmt.Errorf("TLS: %w", err)
 		}
 	}
+	tokens, err := n.followProvider(ctx)
+	if err != nil {
+		return err
+	}
 	if s.authenticates() {
 		warnings := &rate.Sometimes{First: 10, Interval: time.Second}
 		n.guard = auth.NewGuard(auth.Config{
 			Mechanisms: s.Mechanisms,
+			Tokens:     tokens,
+			Audit:      n.audit,
 			SuperUsers: s.offered().SuperUsers,
 			Policy:     func() *auth.Policy { return n.catalog.Snapshot().Policy() },
 			Secret:     func() []byte { return n.secret.Load()[:] },
@@ -89,6 +105,9 @@ func (n *Node) secure(ctx context.Context) error {
 	}
 	go certificates.Follow(ctx, n.logger)
 	l.kafka = transport.WithTLS(l.bareKafka, certificates.ServerConfig(len(s.Mechanisms) == 0))
+	if l.door != nil {
+		l.door = transport.WithSameTLS(l.door, l.kafka)
+	}
 	if s.HTTPTLS && l.http != nil {
 		l.http = tls.NewListener(l.http, certificates.ServerConfig(false)) // probes have no certificate
 	}
@@ -114,4 +133,15 @@ func (n *Node) checkExposed(flag string, listener net.Listener, encrypted, takes
 			"flag", flag, "address", listener.Addr().String(), "passwords_in_clear", takesPasswords)
 	}
 	return nil
+}
+
+// noteRefusedCertificate adds to an [http.Server.ConnState]. A handshake that has failed gives its error again.
+func (n *Node) noteRefusedCertificate(next func(net.Conn, http.ConnState)) func(net.Conn, http.ConnState) {
+	return func(conn net.Conn, state http.ConnState) {
+		if secured, isTLS := conn.(*tls.Conn); isTLS && state == http.StateClosed && auth.RefusedCertificate(secured.Handshake()) {
+			host, _, _ := net.SplitHostPort(conn.RemoteAddr().String())
+			n.audit.Note(context.Background(), audit.FailedLogin(audit.Actor{Host: host, Via: audit.ViaHTTP}, auth.ReasonCertificate))
+		}
+		next(conn, state)
+	}
 }

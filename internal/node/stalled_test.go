@@ -37,7 +37,7 @@ func (c idleOwner) vouches(t *testing.T) (vouched bool) {
 		must(t, elsewhere.Change(ctx, catalog.Create("payments", format.NewNonce(), 1, nil, func(int) int64 { return 0 })))
 
 		n, watch := assembleDeafNode(t, bucket), pause.NewWatch(time.Now)
-		n.owner.Feeds = feed.NewSource(n.cluster.View, watch, feed.NewMetrics(prometheus.NewRegistry(), n.metrics.crossZone.WithLabelValues("feed")))
+		n.owner.Feeds = feed.NewSource(watch, feed.NewMetrics(prometheus.NewRegistry()))
 		state, err := fold.NewFollower(client, 0).TakeOver(ctx, n.self.ID, format.NewNonce())
 		must(t, err)
 		tasks.Go(func() { n.owner.Own(ctx, state) })

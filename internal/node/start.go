@@ -14,6 +14,8 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"golang.org/x/sync/errgroup"
 
+	"driftlog/internal/admission"
+	"driftlog/internal/audit"
 	"driftlog/internal/catalog"
 	"driftlog/internal/cluster"
 	"driftlog/internal/cluster/mesh"
@@ -40,7 +42,7 @@ import (
 	"driftlog/internal/store"
 	"driftlog/internal/store/driver"
 	"driftlog/internal/store/race"
-	"driftlog/internal/store/s3"
+	"driftlog/internal/store/remote"
 )
 
 func newNode(config Config, machine Machine) *Node {
@@ -48,7 +50,7 @@ func newNode(config Config, machine Machine) *Node {
 	n.logger = slog.New(n.keys.InLog(cmp.Or(config.Logger, slog.Default()).Handler()))
 	n.pauses = pause.NewWatch(machine.Now)
 	n.checks = storecheck.NewWatch(storecheck.WatchConfig{URL: config.Store, Keys: &n.keys, Pauses: n.pauses, Logger: n.logger})
-	n.heap.Shares, n.lingering.Now = config.memory(), n.now
+	n.ledger, n.lingering.Now = admission.NewLedger(config.MemoryBytes), n.now
 	n.registry, n.metrics = newMetrics(n)
 	return n
 }
@@ -62,12 +64,20 @@ func (n *Node) attach(bucket store.Bucket) (err error) {
 	n.store = driver.NewDriver(bucket, driver.DriverOptions{Twins: n.config.Twins, Check: n.checkWrite, Hold: n.checks.HoldWrite, WonTwice: n.checks.WonTwice, Metrics: n.registry, Logger: n.logger})
 	n.checks.Store = n.store
 	n.budget = budget.New(n.config.Limits.FlushInterval, n.config.Twins, n.store)
+	if n.config.FollowsStore {
+		n.budget.FollowStore()
+	}
+	n.budget.Link = n.config.Limits.Link
 	n.catalog = catalog.New(hurriedGets{n.store, n.budget}, n.layout, func() {
 		n.metadata.CheckAdmission()
 		n.placeOnLanes()
 	}).ForNode(n.config.Security.offered())
 	n.catalog.MemoryBytes = int(n.config.memory().Catalog)
-	n.topics.Catalog = n.catalog
+	n.audit = audit.New(audit.Config{
+		Store: n.store, Self: audit.Actor{Host: n.self.Host, Via: audit.ViaNode}, Writer: n.self.Address(), Logger: n.logger,
+		Nodes: func() int { return len(n.cluster.View().Nodes) },
+	})
+	n.catalog.Audit, n.topics.Catalog = n.audit, n.catalog
 	n.metadata = metadata.Tracker{
 		Self: n.self.ID, Catalog: n.catalog, Pauses: n.pauses, Security: n.config.Security.offered(),
 		Began: n.began, Serving: n.serving.Load, ShutOut: n.shutOut, Logger: n.logger,
@@ -130,8 +140,8 @@ func (n *Node) prove(ctx context.Context, bucket store.Bucket) error {
 		if unsafe, failed := errors.AsType[*race.Unsafe](err); failed {
 			return n.checks.RefuseStore(ctx, ownKey, unsafe)
 		}
-		if checker, has := bucket.(s3.Checker); err == nil && has && !checker.ChecksBodies() {
-			n.logger.Warn("the store does not check a put's CRC32C, so a segment that is damaged on its way there may be acknowledged")
+		if checker, has := bucket.(remote.Checker); err == nil && has && !checker.ChecksBodies() {
+			n.logger.Warn("the store does not check a put's CRC32C or CRC64, so a segment that is damaged on its way there may be acknowledged")
 		}
 		if err == nil {
 			return records.Wait()
@@ -140,7 +150,7 @@ func (n *Node) prove(ctx context.Context, bucket store.Bucket) error {
 			return err
 		}
 		if n.stepFailed(err); attempt == 0 {
-			n.logger.Warn("waiting for the store; if this lasts, check --store and --s3-endpoint", "err", err)
+			n.logger.Warn("waiting for the store; if this lasts, check --store and its endpoint", "err", err)
 		}
 		sleep.For(ctx, driver.MaxBackoff)
 	}
@@ -159,6 +169,11 @@ func (n *Node) assemble(ctx context.Context) error {
 	mark, err := roster.ClaimMark(ctx, n.store)
 	if err != nil {
 		return err
+	}
+	if mark.Recovered() {
+		if n.recovery, err = roster.LastRecovery(ctx, n.store); err != nil {
+			return err
+		}
 	}
 	n.store.UseMark(mark, nil)
 	n.keys.UseMark(mark)
@@ -191,18 +206,22 @@ func (n *Node) assemble(ctx context.Context) error {
 }
 
 func (n *Node) assembleCluster() (err error) {
-	n.forwarded = forward.NewServer(n.owned.Append, n.config.memory().Forwarded)
+	n.forwarded = forward.NewServer(n.owned.Append, n.ledger.Forwarded)
 	n.cluster, err = cluster.New(cluster.Config{
 		Self: n.self, PeerSecret: *n.secret.Load(), Listener: n.listeners.peer, Dial: n.machine.Dial, Pauses: n.pauses,
-		Build: format.Build{Newest: format.Newest, Offered: n.config.Security.offered()}, WriteVersion: n.metadata.WriteVersion,
+		Build: format.Build{Newest: format.Newest, Offered: n.config.Security.offered(), Recovery: n.recovery.Epoch}, WriteVersion: n.metadata.WriteVersion,
 		Store: n.store, Logger: n.logger, Metrics: n.registry, Local: n.local, Offered: n.follower.Offer, CallSelf: n.callSelf, Compute: n.machine.Compute,
 		Report:   func(chore string) func(func() error) error { return n.lanes.Metrics.Watch(chore, n.logger).Round },
 		Released: func(head []byte) { n.ownerships.TakeRelease(head) },
+		Outdated: n.metadata.MeetOutdated,
+		Crossed:  n.countCrossing(),
 		Services: map[mesh.Service]mesh.Handler{
-			mesh.Feed:   func(ctx context.Context, caller format.NodeID, conn net.Conn) { n.source.Serve(ctx, caller, conn) },
-			mesh.Report: mesh.Answer(n.monitor.Report),
-			mesh.Spans:  mesh.Answer(n.monitor.OwnSpans),
-			mesh.Browse: mesh.Answer(n.monitor.BrowseHere),
+			mesh.Feed:    func(ctx context.Context, caller format.NodeID, conn net.Conn) { n.source.Serve(ctx, caller, conn) },
+			mesh.Bodies:  func(ctx context.Context, _ format.NodeID, conn net.Conn) { n.mates.Serve(ctx, conn) },
+			mesh.Report:  mesh.Answer(n.monitor.Report),
+			mesh.Spans:   mesh.Answer(n.monitor.DatedSpans),
+			mesh.Clients: mesh.Answer(n.ownClients),
+			mesh.Browse:  mesh.Answer(n.monitor.BrowseHere),
 
 			racing.Service:           func(ctx context.Context, caller format.NodeID, conn net.Conn) { n.racer.Serve(ctx, caller, conn) },
 			forward.Service:          n.forwarded.Serve,
@@ -239,16 +258,17 @@ func (n *Node) laneConfig(ctx context.Context) laneio.Config {
 	limits := n.config.Limits
 	limits.RouteBytes = int(memory.Routes)
 	tail := tail.New(n.store, memory.Tail, n.logger)
+	tail.Link = limits.Link
 	n.packs.Client, n.packs.Latency = n.store, func() time.Duration { return n.store.Health().Latency }
-	index := archive.Index{Client: &n.packs, Cache: archive.NewIndexCache(min(memory.Index, archive.IndexCacheBytes)), Chunks: laneio.NewSharedMemory(memory.Seeks)}
+	index := archive.Index{Client: &n.packs, Cache: archive.NewIndexCache(min(memory.Index, archive.IndexCacheBytes)), Chunks: n.ledger.Seeks}
 	cold := archive.NewReader(ctx, index, memory.Cold)
 	promauto.With(n.registry).NewCounterFunc(prometheus.CounterOpts{
-		Name: "driftlog_store_hurried_puts_total", Help: "Puts beyond the node's budget, for group members that wait on their commits.",
+		Name: "driftlog_store_hurried_puts_total", Help: "Copies of flushes that were put while a group member waited on its commits.",
 	}, func() float64 { return float64(n.budget.HurriedPuts()) })
 	return laneio.Config{
-		Store: n.store, Tail: tail, Cold: cold, Topics: &n.topics,
+		Store: n.store, Tail: tail, Cold: cold, Topics: &n.topics, Merging: n.topics.Merging,
 		Metrics: laneio.NewMetrics(n.registry, tail, cold), Limits: limits, Logger: n.logger,
-		Budget: n.budget, Send: n.sendMessages, RootBytes: n.rootBytes, Progress: &lane.Progress{}, NotifyShards: n.notifyShards,
+		Budget: n.budget, Send: n.sendMessages, RootBytes: n.rootBytes, Progress: &lane.Progress{}, NotifyShards: n.notifyShards, Loads: n.ledger.Loads,
 
 		Recaller: laneio.NewRecaller(n.store, memory.Spills), Cleaner: laneio.NewCleaner(memory.Pass), NodeFailedWithin: n.someFailedWithin,
 	}
@@ -267,14 +287,17 @@ func (n *Node) checkpointCatalog(ctx context.Context) {
 }
 
 func (n *Node) assembleReads() {
-	metrics := feed.NewMetrics(n.registry, n.metrics.crossZone.WithLabelValues("feed"))
-	n.source = feed.NewSource(n.cluster.View, n.pauses, metrics)
+	metrics := feed.NewMetrics(n.registry)
+	n.source = feed.NewSource(n.pauses, metrics)
+	n.source.IsFar = n.cluster.IsFar
+	n.source.Budget.BytesPerSecond = n.config.Limits.Link.Scale(feed.BudgetBytes)
+	n.mates = feed.NewMates(n.cluster.View, n.cluster.Mesh.Caller(mesh.Bodies), n.lanes.Tail, metrics)
 	n.replicas = replica.New(replica.Config{
-		Cluster: n.cluster, Lanes: &n.lanes, Pauses: n.pauses, MaxLeaps: n.config.maxLeaps(), Feeds: metrics, Registry: n.registry,
-		Owned: n.owned.Lane, Needed: n.dependents.Needed,
+		Cluster: n.cluster, Lanes: &n.lanes, Pauses: n.pauses, MaxLeaps: n.config.maxLeaps(), Loads: n.ledger.Loads, Feeds: metrics, Mates: n.mates, Registry: n.registry,
+		Owned: n.owned.Lane, Needed: n.dependents.Needed, Room: replica.Room{Account: n.ledger.Open("replicas", n.ledger.Shares.Replicas), BytesOf: n.replicaBytes},
 	})
 	n.reads = &reading.Router{
-		View: n.cluster.View, Topic: n.topics.TopicByID, Lanes: &n.lanes, Replicas: n.replicas, Pauses: n.pauses, Stacks: laneio.NewSharedMemory(n.config.memory().Stacks),
+		View: n.cluster.View, Topic: n.topics.TopicByID, Lanes: &n.lanes, Replicas: n.replicas, Pauses: n.pauses, Stacks: n.ledger.Stacks,
 		Owned: n.owned.All, Activity: &n.activity,
 	}
 }
@@ -284,8 +307,9 @@ func (n *Node) newRacer(bucket store.Bucket) *racing.Racer {
 	n.cluster.Update(func(c *cluster.Core) { c.HoldBack(true) })
 	return racing.New(racing.Config{
 		Bucket: bucket, Client: n.store, Latency: func() time.Duration { return n.store.Health().Latency },
-		View: n.cluster.View, Call: n.cluster.Mesh.Call, Founding: n.catalog.Snapshot().Lanes() == 0, MayWrite: n.checks.HoldWrite,
+		Rationed: func() bool { return n.store.Health().Rationed },
+		View:     n.cluster.View, Call: n.cluster.Mesh.Call, Founding: n.catalog.Snapshot().Lanes() == 0, MayWrite: n.checks.HoldWrite,
 		Admit:   func() { n.cluster.Update(func(c *cluster.Core) { c.HoldBack(false) }) },
-		Condemn: n.checks.Condemn, EndpointKey: format.UnsafeEndpointKey(n.config.S3Endpoint), Logger: n.logger,
+		Condemn: n.checks.Condemn, Outdated: n.metadata.MeetOutdated, EndpointKey: format.UnsafeEndpointKey(n.config.S3Endpoint), Logger: n.logger,
 	})
 }

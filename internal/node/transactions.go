@@ -40,7 +40,7 @@ func (n *Node) newTransactions() *transaction.Coordinator {
 	ended := n.metrics.transactions
 	commits, aborts, fences := ended.WithLabelValues("committed"), ended.WithLabelValues("aborted"), ended.WithLabelValues("fenced")
 	return transaction.NewCoordinator(n.shards, transaction.Config{
-		Send: n.courier.Send, TopicDeleted: n.topics.TopicDeleted, Deputy: n.deputy, Lists: n.newLister(idListingLife).pick,
+		Send: n.courier.Send, TopicDeleted: n.topics.TopicDeleted, Deputy: n.deputy, Lists: n.newLister(idListingLife).pick, WriteVersion: n.metadata.WriteVersion,
 		Ended: func(committed, fenced bool) {
 			switch {
 			case committed:

@@ -76,7 +76,7 @@ func TestAnOwnerThatWakesVouchesToItsMembersOnlyIfItStillOwnsTheLane(t *testing.
 
 			n, now := assembleDeafNode(t, bucket), new(atomic.Pointer[time.Time])
 			now.Store(new(time.Now().Add(-2 * pause.Long)))
-			n.owner.Feeds = feed.NewSource(n.cluster.View, pause.NewWatch(func() time.Time { return *now.Load() }), feed.NewMetrics(prometheus.NewRegistry(), n.metrics.crossZone.WithLabelValues("feed")))
+			n.owner.Feeds = feed.NewSource(pause.NewWatch(func() time.Time { return *now.Load() }), feed.NewMetrics(prometheus.NewRegistry()))
 			state, err := fold.NewFollower(client, 0).TakeOver(ctx, n.self.ID, format.NewNonce())
 			must(t, err)
 			tasks.Go(func() { n.owner.Own(ctx, state) })

@@ -1,4 +1,3 @@
-// Package processor tells how much processor the process can count on, and how much of that it has used.
 package processor
 
 import (
@@ -10,7 +9,6 @@ import (
 	"strconv"
 	"strings"
 	"sync"
-	"syscall"
 	"time"
 )
 
@@ -111,11 +109,4 @@ func (m *Meter) Filled() time.Duration {
 	used := Used()
 	m.filled, m.used = m.filled+time.Duration(float64(used-m.used)/m.share), used
 	return m.filled
-}
-
-// Used is the processor time that the process has had.
-func Used() time.Duration {
-	var usage syscall.Rusage
-	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // fails only on a bad argument
-	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }

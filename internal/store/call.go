@@ -65,7 +65,7 @@ func (c *Call) Observe(attempt Attempt, a Answer) (result Result, decided bool) 
 		c.steps, c.failures = c.steps+1, 0
 		return Result{}, false
 	}
-	if !decisive(a.Err) && !errors.Is(a.Err, ErrThrottled) && !errors.Is(a.Err, context.Canceled) {
+	if !decisive(a.Err) && !errors.Is(a.Err, ErrThrottled) && !errors.Is(a.Err, ErrKeyBusy) && !errors.Is(a.Err, context.Canceled) {
 		c.failures++
 	}
 	switch {
@@ -74,6 +74,8 @@ func (c *Call) Observe(attempt Attempt, a Answer) (result Result, decided bool) 
 	case c.Op == Get && errors.Is(a.Err, ErrNotFound):
 		return Result{}, true
 	case errors.Is(a.Err, format.ErrTooLarge): // as it always will be
+		return Result{Err: a.Err}, true
+	case c.Perishable && (errors.Is(a.Err, ErrKeyBusy) || c.Op == Get && errors.Is(a.Err, ErrThrottled)):
 		return Result{Err: a.Err}, true
 	case a.Err != nil:
 		c.narrow(a.Err)
@@ -103,7 +105,7 @@ func (c *Call) observeClaim(attempt Attempt, a Answer) (Result, bool) {
 	switch {
 	case attempt == Send && a.Err == nil:
 		return Result{Won: true}, true
-	case attempt == Send && errors.Is(a.Err, ErrExists):
+	case attempt == Send && (errors.Is(a.Err, ErrExists) || errors.Is(a.Err, ErrKeyBusy)): // a busy key is probably taken, and can be read at once
 		c.next = ReadBack
 	case attempt == ReadBack && a.Err == nil && bytes.HasPrefix(a.Data, c.Body[0]):
 		return Result{Won: true}, true

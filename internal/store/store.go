@@ -43,7 +43,12 @@ var (
 	ErrExists = errors.New("object exists")
 	// ErrNotFound is a 404 for a key. A missing bucket is a different error.
 	ErrNotFound = errors.New("object not found")
-	// ErrThrottled is any 503 or 429.
+	// ErrKeyBusy refuses a change to one key for coming too soon after another, as Google does within a second.
+	// It says nothing of what the key holds, nor that other requests should slow down.
+	ErrKeyBusy = errors.New("the key has just been written")
+	// ErrOverlap is S3's 409: a put-if-absent has met another to its key. It was not applied, and perhaps the other was not either.
+	ErrOverlap = errors.New("another put to the key is under way")
+	// ErrThrottled is any other 503 or 429.
 	ErrThrottled = errors.New("store asks to slow down")
 )
 
@@ -98,14 +103,20 @@ const (
 type Request struct {
 	Op    Op
 	Class Class
+	Rank  Rank
 	Key   string
 	// Body is in parts, so that nothing is copied to join them. It must never change.
 	// The first part of a Claim's body must hold its nonce: it is what a read-back compares.
 	Body [][]byte
 	// Twins is how many twins of the first attempt are sent at once, unless the class is paced. One makes a pair.
 	Twins int
+	// Urgent is for a rare request that a whole lane's clients wait for. Its first attempt and its first read-back
+	// each leave with twins, unless the store is quick, or it or the operator has asked for fewer requests.
+	Urgent bool
 	// Impatient has it given up, with [ErrGivenUp], if the store keeps failing it. See [Call.Spent].
 	Impatient bool
+	// Perishable has it given up at an [ErrKeyBusy], since its caller will soon have something newer to put. A Get is at an [ErrThrottled].
+	Perishable bool
 	// Range is what a Get reads, and what a lost Claim returns of the winner.
 	Range Range
 	After string

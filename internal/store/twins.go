@@ -3,6 +3,7 @@ package store
 import (
 	"fmt"
 	"slices"
+	"time"
 )
 
 // A TwinPolicy says when a request gets a twin: a second attempt beside one that has not failed.
@@ -10,15 +11,22 @@ import (
 type TwinPolicy uint8
 
 const (
-	TwinsAuto   TwinPolicy = iota // as TwinsAlways while the store has stragglers, and else as TwinsLate
+	TwinsAuto   TwinPolicy = iota // as TwinsLate, and a busy lane's flushes start with as many copies as make its acks quickest
 	TwinsLate                     // when the first is slower than the store usually is
 	TwinsNone                     // only when the first has timed out
-	TwinsAlways                   // as TwinsLate, and a busy lane's flushes start as pairs
+	TwinsAlways                   // as TwinsAuto, but with two copies at least
 )
+
+// Late is when an attempt gets a twin, by the 90th percentile of such attempts: after 159 ms on a 30-150 ms store.
+// Below its floor, lateness is more often this machine's scheduler than the store.
+var Late = Wait{RoundTrips: 1.15, AtLeast: 25 * time.Millisecond}
 
 var twinPolicyNames = []string{"auto", "late", "none", "always"}
 
 func (p TwinPolicy) String() string { return twinPolicyNames[p] }
+
+// AtOnce reports whether a twin may leave together with the first attempt.
+func (p TwinPolicy) AtOnce() bool { return p == TwinsAuto || p == TwinsAlways }
 
 // Set and Type make a *TwinPolicy a flag's value.
 func (p *TwinPolicy) Set(name string) error {

@@ -33,6 +33,9 @@ const (
 	// Request bounds a request's wait for the store, or for a node to start. With a late check of deadlines on top, a client
 	// hears within five seconds that the store cannot be reached. An idempotent append whose owner fails meanwhile may wait as long again.
 	Request = 3500 * time.Millisecond
+	// Patience takes its place for an append that waits for an owner, if its client has no better node to go to. That outlasts the
+	// replacement of all nodes, and is less than any stock client waits.
+	Patience = 8500 * time.Millisecond
 	// Brief is the wait for one request to the store, by work that has another way on. It is half of the shortest timeout that clients use.
 	Brief = 500 * time.Millisecond
 	// Backlog is how long clients take to send a lane all that they have saved up during a takeover or a move.

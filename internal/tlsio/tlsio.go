@@ -101,6 +101,9 @@ type wire struct {
 	records []byte // nil unless it is gathering
 }
 
+// NetConn is the connection below, as for a [tls.Conn].
+func (w *wire) NetConn() net.Conn { return w.Conn }
+
 func (w *wire) gather(into []byte) {
 	w.mu.Lock()
 	defer w.mu.Unlock()

@@ -166,6 +166,7 @@ T transactions, H a hang, S security, M memory, P a promise of time, and C a tes
 | [memory-after-an-outage](memory-after-an-outage.md) | A node of 256 MiB reached 266 after an outage |
 | [starved-replays](starved-replays.md) | Replays under a throttle left a partition unread for half a minute |
 | [expiry-backlog](expiry-backlog.md) | A backlog of expired packs was deleted many times too slowly |
+| [slow-rewrites](slow-rewrites.md) | A backlog of sparse packs outlasted a simulated minute |
 | [late-replica-damage](late-replica-damage.md) | A late replica called a sound bucket damaged |
 | [damage-alert](damage-alert.md) | DriftlogDamagedObject missed damage |
 | [long-flush-fight](long-flush-fight.md) | With a long --flush-interval, nodes that were cut apart fought over lanes |
@@ -201,6 +202,7 @@ T transactions, H a hang, S security, M memory, P a promise of time, and C a tes
 | [starved-alike](starved-alike.md) | A node stayed out as slow among nodes that were starved alike |
 | [lookup-refused-in-a-move](lookup-refused-in-a-move.md) | A living node refused ListOffsets while a partition moved |
 | [four-tests-by-chance](four-tests-by-chance.md) | Tests of franz-go, Quix Streams, kcat and an upgrade failed by chance |
+| [crowd-of-first-commits](crowd-of-first-commits.md) | A test of memory met a refusal that the audit log needs |
 | [expired-early](expired-early.md) | The checker did not count a suspension in an event's age |
 | [dropped-coordinator](dropped-coordinator.md) | Metadata took a living coordinator away from a librdkafka producer |
 | [denied-retry](denied-retry.md) | `driftlog produce` called a stored line not stored |
@@ -208,6 +210,8 @@ T transactions, H a hang, S security, M memory, P a promise of time, and C a tes
 | [open-by-default](open-by-default.md) | A node without logins listened anywhere, and only warned |
 | [endless-seek](endless-seek.md) | Seeks by time went on past their deadline |
 | [remade-topic](remade-topic.md) | A Java consumer skips the first events of a topic that is made again |
+| [member-at-a-frozen-deputy](member-at-a-frozen-deputy.md) | A Connect worker that waited on a frozen deputy lost its place, and ran no task for five minutes |
+| [coordinator-at-a-dead-alias](coordinator-at-a-dead-alias.md) | franz-go dialled its transactions' coordinator at an alias that had died, for minutes |
 | [seek-stops-at-a-marker](seek-stops-at-a-marker.md) | A seek by time stopped at a transaction's marker |
 | [plain-batch-in-a-transaction](plain-batch-in-a-transaction.md) | A plain batch was taken inside its producer's open transaction |
 | [retry-time-after-cleaning](retry-time-after-cleaning.md) | The retry of a cleaned batch got another event's append time |
@@ -270,7 +274,7 @@ T transactions, H a hang, S security, M memory, P a promise of time, and C a tes
 | [compacted-needs-store](compacted-needs-store.md) | Three waits for a store that is slow or away (open in part) |
 | [dating-stall](dating-stall.md) | A late pack waited for a listing while appends waited for it |
 | [repeated-resources](repeated-resources.md) | A request that named one topic many times filled the catalog's queue |
-| [settings-dropped-by-an-old-node](settings-dropped-by-an-old-node.md) | A node of 7108f58 can drop a topic's newer settings (open) |
+| [settings-dropped-by-an-old-node](settings-dropped-by-an-old-node.md) | A node of 7108f58 can drop a topic's newer settings (narrowed) |
 | [named-while-cut](named-while-cut.md) | Readers were sent to a node that only clients could not reach |
 | [forgotten-after-a-ping](forgotten-after-a-ping.md) | franz-go lost its workarounds by opening a connection early |
 | [expired-before-its-ack](expired-before-its-ack.md) | An event expired before its ack was sent |
@@ -300,9 +304,35 @@ T transactions, H a hang, S security, M memory, P a promise of time, and C a tes
 | [librdkafka-backs-off](librdkafka-backs-off.md) | librdkafka does not dial a node that is well again (open) |
 | [dropped-in-a-short-cut](dropped-in-a-short-cut.md) | A short cut fails librdkafka's queries for watermarks (open) |
 | [java-poll-overtaken](java-poll-overtaken.md) | Java's poll throws and skips events as it hears of a new leader (open) |
-| [librdkafka-offsets-hang](librdkafka-offsets-hang.md) | librdkafka can hang in `send_offsets_to_transaction` (open) |
+| [librdkafka-offsets-hang](librdkafka-offsets-hang.md) | librdkafka hung in `send_offsets_to_transaction` |
 | [named-while-apart](named-while-apart.md) | A member that has lost its owner stays in the maps (open) |
 | [planned-refusals-in-a-row](planned-refusals-in-a-row.md) | The simulator took the refusals behind a justified one for needless |
-| [next-batch-committed](next-batch-committed.md) | A commit that was given up took in the next transaction's first batch (open) |
-| [capped-franz-go](capped-franz-go.md) | A capped franz-go 1.20.7 committed nothing, and reported success (narrowed) |
+| [next-batch-committed](next-batch-committed.md) | A commit that was given up took in the next transaction's first batch (narrowed) |
+| [capped-franz-go](capped-franz-go.md) | A capped franz-go 1.20.7 committed nothing, and reported success |
 | [static-member-fenced](static-member-fenced.md) | A static librdkafka member was fenced though nobody had its instance id |
+| [all-racers-get-409](all-racers-get-409.md) | A store that answers 409 to every put of an overlap |
+| [audit-of-bulk-requests](audit-of-bulk-requests.md) | A request with 50,000 names held up every change for seconds |
+| [chunk-with-the-right-offsets](chunk-with-the-right-offsets.md) | A reader was served a chunk because it had the right offsets |
+| [door-remade-topic](door-remade-topic.md) | Behind a door, a consumer skipped the first events of a topic that was made again |
+| [import-as-typed](import-as-typed.md) | An import dropped entries of its lists in silence, and stopped for small causes |
+| [import-misses-deletions](import-misses-deletions.md) | An import kept what its source had deleted |
+| [import-of-a-namesake](import-of-a-namesake.md) | An import appended a new topic's events to the old one's copy |
+| [late-batch-behind-doors](late-batch-behind-doors.md) | Behind a door, a split let a late batch be stored behind a later one |
+| [oauth-providers-habits](oauth-providers-habits.md) | Keys and tokens that real providers write were refused |
+| [open-through-a-door](open-through-a-door.md) | A door exposed an open node that kept to loopback |
+| [other-clouds-after-the-join](other-clouds-after-the-join.md) | What Azure and Google lacked after the join |
+| [outlives-a-recovery](outlives-a-recovery.md) | A consumer that outlived a recovery skipped new events |
+| [quotas-as-typed](quotas-as-typed.md) | Quotas were misread, or refused for a key that asked for nothing |
+| [recover-after-the-join](recover-after-the-join.md) | `recover` did not know what the log had learnt |
+| [recovered-without-a-pack](recovered-without-a-pack.md) | A recovery reported offsets as kept whose pack was missing |
+| [trash-keeps-a-small-node-out](trash-keeps-a-small-node-out.md) | Deleting topics no longer brought a small node back |
+| [two-doors-close-skips](two-doors-close-skips.md) | Behind doors, librdkafka's close() skipped events again |
+| [undelete-skips-commit](undelete-skips-commit.md) | A consumer that started while its topic was in the trash skipped events |
+| [variables-beside-newer-flags](variables-beside-newer-flags.md) | A variable outranked a flag, where the flag was new |
+| [end-behind-a-commit](end-behind-a-commit.md) | librdkafka is not told that it has reached the end (open) |
+| [foreign-producer-id](foreign-producer-id.md) | One user could end another's producer (a setting prevents it) |
+| [follower-after-the-cutover](follower-after-the-cutover.md) | A follower deleted commits and events after the cutover |
+| [heartbeat-from-before-a-recovery](heartbeat-from-before-a-recovery.md) | A recovered cluster believed the old one's heartbeats |
+| [old-sarama-duplicates](old-sarama-duplicates.md) | Idempotent Sarama 1.38 stores an event twice (open) |
+| [idle-after-a-flood](idle-after-a-flood.md) | A node left the maps after a flood had ended |
+| [java-rejoins-behind-a-door](java-rejoins-behind-a-door.md) | A Java group rebalanced when its doors were killed |

@@ -1,4 +1,4 @@
-# aiokafka committed an aborted transaction's events with its next one (narrowed)
+# aiokafka committed an aborted transaction's events with its next one
 
 **Found by** an independent test of applications, with aiokafka 0.15.0 on a secured cluster, and no fault.
 
@@ -13,7 +13,15 @@ A denied topic did that already, by its batch. A fatal code in place of the deni
 
 **The test** is `TestAiokafkaCommitsNoEventOfATransactionThatWasDeniedAGroup`.
 
-## What is left
+## A second group
 
-The client adds only a transaction's first group. For a second, the denial comes from FindCoordinator, which names no transaction. The same test shows that, as `aiokafka-second-group`.
-Left to try: name a coordinator to that client though it may not describe the group, so that the denial comes from TxnOffsetCommit. That changes what an ACL hides.
+The client adds only a transaction's first group. For a second, the denial came from FindCoordinator, which names no transaction, so nothing could be doomed. An ACL that allowed Read and denied Describe on a single group did the same. That was `aiokafka-second-group`.
+
+**The fix.** FindCoordinator denies no group to a user who may write some transactional id. The denial then comes from TxnOffsetCommit, and dooms the transaction.
+
+| considered | why not |
+|---|---|
+| Deny no group to anybody | It cured the bug in a trial. But every plain consumer would meet its denial at another request than on Kafka, for no gain. |
+| Spare only aiokafka | Its FindCoordinator looks like those of KafkaJS, kafka-go and Sarama. That is one more guess at who a client is, and an ACL would hang on it. |
+
+**The cost.** It departs from Kafka's ACLs for those users. They learn which node would coordinate any name, which follows from the name alone. Every request about the group itself is checked as before.

@@ -8,7 +8,7 @@
    So each such moment found the tail full, and the live heap reached Go's limit.
 2. A table was one slice. It was copied whole whenever it grew by a tenth, again when it shrank, and twice for a checkpoint. With one large table, the node allocated 37 MiB during one collection that was short of processor.
 
-**The fix.** The tail leaves room for three copies of the tables that the node owns, up to 32 MiB, before any is made ([heap.go](../../internal/admission/heap.go)). That room does not make a node short of memory.
+**The fix.** The tail leaves room for three copies of the tables that the node owns, up to 32 MiB, before any is made ([heap.go](../../internal/admission/ledger.go)). That room does not make a node short of memory.
 A table is [blocks of 2,048 entries](../../internal/log/producers/rows.go), of which only the last is ever copied. What is to be spilled is copied once, and so is a table that is most of a checkpoint.
 
 | peak in MiB, with 1 and 64 partitions | 8 floods on 4 cores | 10 floods on 4 cores that others used too |

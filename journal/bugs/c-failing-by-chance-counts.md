@@ -20,7 +20,7 @@ The second runs of `test-clients` and `test-apps`, and the runs of `test`, `orde
 | `TestConnectKeepsItsConnectorsAndOffsets/exactly-once`, with `--first-lanes=1` | 6 of 10 | Three ways in which a worker waits on the frozen node: see below. | expected failures |
 | The same with no flags | 1 of 4 | A starved node stood still for 0.6 s, was judged slow, and was not ready again within the rig's minute. | not mended |
 | KafkaJS in `TestClientsCarryOnAcrossANodesDeath` | 2 of 6, both at a load near 300 | It ran out of its 240 s while its last consumer was reading. We have not told starved cores from a slower build. | not mended |
-| `TestARollingRestartCostsLibrdkafkaWithoutIdempotenceNoErrorAndNoDuplicate/lanes` | 3 of 5 at a load near 300, and 0 of 5 otherwise | A node closed a connection that had batches in flight, which a producer without retries reports. In two runs nodes were judged slow. We suspect the hang-up that follows a refusal in `kafka/00_produce_pipeline.go`, and have not shown it. | not mended |
+| `TestARollingRestartCostsLibrdkafkaWithoutIdempotenceNoErrorAndNoDuplicate/lanes` | 3 of 5 at a load near 300, and 0 of 5 otherwise | A node closed a connection that had batches in flight, which a producer without retries reports. In two runs nodes were judged slow. We suspect the hang-up that follows a refusal in `kafka/00_produce_pipeline.go`, and have not shown it. | not mended; later 0 of 12 at a load of 80 to 110 |
 
 ## Connect in the long freeze
 

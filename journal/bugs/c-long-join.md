@@ -35,3 +35,25 @@ No fix was tried. A stopping node might pass such a request on, but it has only 
 An independent reading found that too wide, so it now takes neither a killed node nor a single try.
 It also took tries of separate rounds for one old request. The history now has JoinGroups, and a member that has sent both requests within its session, less 0.75 s for a back-off, is not excused.
 The bug cannot give such a history, so that fails no run by chance. That the dead member was the leader is still inferred. The member may take up to 8.5 s to come back, since the next fault can delay it.
+
+## The fix for joins
+
+`make chaos-all-features` failed on this bug a third time, in one of nine short runs. The rebalance had begun 0.6 s before the death, and one member was refused at a takeover, so the check named neither.
+All four fault runs of CI have that episode, and a kill at its start often begins a rebalance. "No server can fix all of it" was a wrong guess: franz-go's limit is for one request, and it makes a new one when it is offered a member id.
+
+So while a rebalance waits for a member that has been silent for 4 s, franz-go's waiting joins get MEMBER_ID_REQUIRED with their own ids, ten times in a session. Nothing is written for that.
+
+| option | |
+|---|---|
+| Name more shapes in the check. | Users would still get the error. |
+| Pass a refused join on to the next owner. | That does nothing for a kill. |
+| Offer every client its id. | By our reading KafkaJS takes one offer, and fails at the second. |
+| Renew joins in every rebalance, or each by its own timer. | A round needs all members at once, so in a large group one would always be away. |
+| The same for SyncGroup, by REBALANCE_IN_PROGRESS. | franz-go would join with a new generation in its subscription, and so begin another rebalance. A leader that is only slow to assign might never finish. |
+
+**The tests.** `TestFranzGoKeepsJoiningThoughItsCoordinatorFailsAfterASessionBehindADeadMember` has real clients in virtual time. With ten seeds it failed in 20 cases of 20 before, and in none after.
+Its first version then failed 2 of 60 unseeded runs for another reason: with the stock back-off, all four of a member's lookups went to the two dead nodes. Its clients now retry every 100 ms, and 200 runs passed.
+
+**The cost** is a request from each waiting member every 4.5 s, and one more workaround. Their cap should only fall, and it rose from 82 to 83 for this: we found none to remove, and this was our likeliest way to fail CI by chance.
+
+**What is left** of `long-join`: a SyncGroup behind a dead leader, a coordinator of an earlier build, and a join that no coordinator has held for a whole session. The check is as it was.

@@ -52,13 +52,13 @@ The cost is that of members, below. An admin client that has set an empty group'
 
 A member reaches the end, and its lag falls to zero, one commit later. Any librdkafka reader may reach it one fetch later.
 A member that waits for the end before it commits waits 8 s, or 30 s if its group has commits in that topic. So Quix Streams takes up to 8 s longer to restore its state.
-A reader with the host and `client.id` of a member that is behind waits for that member. These waits are listed as `end-behind-a-commit`.
+A reader with the host and `client.id` of a member that is behind waits for that member. These waits are listed as [`end-behind-a-commit`](end-behind-a-commit.md), a wrong answer.
 A member that closes while the marker is held commits the marker's offset. That led to [commit-at-a-deleted-marker](commit-at-a-deleted-marker.md), which is fixed.
 A connection that has a marker held asks all 64 shards once a minute, and its group's shard twice a second. They answer from memory.
 
 ## What is left
 
-- A consumer that uses `assign()` is not known if it gives its own offsets, reads uncommitted, or is connected to a deputy. A new coordinator does not know it either. Its next commit at the owner mends that, within a minute.
+- A consumer that uses `assign()` is not known if it gives its own offsets or reads uncommitted. Its first commit mends that, within a minute. A new coordinator does not know it for up to 2 s.
 - Nor is it known if its shard knows 256 others, each topic of each counting as one, or if its `client.id` and group come to over 512 bytes. Any client can fill that table, so it needs a bound, and to hold everyone's markers once it is full would delay unrelated readers.
 - A new consumer that starts before its group's commit, as from `on_assign`, is cleared by that commit. To doubt it would delay every reader whose neighbour's group is ahead.
 - One that has been in no group, joins one, and reads on from the very same offsets is taken for none for up to a minute.
@@ -77,6 +77,6 @@ A later review held that fixes were left to try. We went through them, and built
 | Hold a member's marker until it commits, or for its `max.poll.interval.ms`. | That is the only whole fix for one that has stopped polling. A wait of 5 minutes was built, and timed out all three tests of Quix Streams, above. With no limit, a job that reads to the end and then commits never ends. |
 | Tag only the markers that go out after the wait, and refuse a commit of one. | That job's last commit is of the same marker, and its `close()` follows just as soon. It would be refused at every run, and read the same events again for ever. The tag would also be a leader epoch, which [can deadlock the client](../librdkafka-deadlock.md). |
 | Know a consumer with `assign()` by an OffsetFetch that is not stable. | An admin client sends the same. Its first commit makes it known anyway, and the default is `read_committed`. |
-| Know one through a deputy, or after a takeover. | The shard must hear when that connection ends. That takes a new request between nodes, or a record that earlier builds refuse. |
+| Know one through a deputy, or after a takeover. | The shard must hear when that connection ends. That takes a new request between nodes, which [doors later needed](two-doors-close-skips.md#a-consumer-with-assign). |
 | Ask all shards again at each marker, for one that has just joined a group. | That is 64 questions for each transaction and connection, from every reader that is in no group. |
 | Count other partitions' commits on a connection that did not bring the events. | The node does not know whether any event lies between the commit and the marker. If none does, the marker would be held for as long as the group is busy. To find out takes a read of old data for each such partition, which is no small change. |

@@ -10,8 +10,8 @@ A later test showed the same of a running member whose node restarted.
 
 ## The fix
 
-Each trim records its *gap*: how many offsets before the new start had only markers, and how many had only markers and aborted events. Retention and DeleteRecords read back from the new start to find that.
-A fetch from within the gap of its isolation level gets one marker, at the offset before the start. An empty reply would have left a reader of an empty partition short of the end for good.
+Each trim records its *gap*: how many offsets before the new start had only markers and aborted events. Retention and DeleteRecords read back from the new start to find that.
+A fetch from within the gap gets one marker, at the offset before the start. An empty reply would have left a reader of an empty partition short of the end for good.
 
 | considered | why not |
 |---|---|
@@ -50,5 +50,14 @@ The project's driver hid that, since it starts from the oldest.
 A client that names itself Sarama is now told of the least offset that is in range. So its tools may show a start that is a few markers early.
 To move the commit up in OffsetFetch would have made a group's coordinator ask each partition, and given another offset than was committed.
 
-It asks with no isolation level, so the answer cannot reach back over an aborted event: a `read_uncommitted` fetch from there would be out of range. That is left as `sarama-resets-after-an-abort`, with the Sarama that does not name itself.
-Left to try: take Sarama's fetches within the wider gap at both levels. `TestSaramaKeepsACommitFromWhichItHasMissedNoEvent` shows both what is fixed and what is left.
+It asks with no isolation level. At first each level had its own gap, so the answer could not reach back over an aborted event, and the group still reset: `sarama-resets-after-an-abort`.
+Now both levels have the wider gap. `TestSaramaKeepsACommitFromWhichItHasMissedNoEvent` fails without that.
+
+The cost is that a `read_uncommitted` reader which has missed only aborted events is not told that it is out of range. Being told could not bring them back, and by default made it skip newer events too.
+So the simulator and `TestAReaderThatHasMissedNoEventIsNotOutOfRange` now ask of both levels what they asked of `read_committed`.
+
+| considered | why not |
+|---|---|
+| Widen only the answer to Sarama's question. | A `read_uncommitted` Sarama would accept its commit, be refused at its fetch, and begin again for ever. |
+| Widen only Sarama's fetches too. | Every read between nodes would have to say who its client is. |
+| Tell every client of the earlier offset, for the Sarama that does not name itself. | After DeleteRecords, tools would show another start than was asked for. That Sarama resets as it would on Kafka, and is listed under `commit-at-a-deleted-marker`. |

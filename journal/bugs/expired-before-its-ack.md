@@ -1,6 +1,6 @@
 # An event expired before its ack was sent
 
-**This bug is narrowed.** The rest is part of `stays-at-frozen`. Live readers got the event.
+**This bug is narrowed.** The rest is listed as `expired-before-its-ack`. Live readers got the event.
 
 **How it showed.** An independent check's `freeze` has 15 s of retention. An event was stored as its node froze, and [its retry was acknowledged 40 s later](../check-of-promises.md#n9-an-ack-after-the-event-had-expired), when it could no longer be read.
 
@@ -22,5 +22,17 @@ Events expire by their pack's stamp, and a quiet lane packed every 25 s, which w
 
 The grace at first [let retention miss its minute](retention-after-a-grace.md) when a pack was late.
 
-**What is left.** An ack that comes over 30 s past the retention, or over 65 s after the append, can still be for an expired event. So can one that was late because the client itself was paused.
+## What is left
+
+An ack that comes over 30 s past the retention, or over 65 s after the append, can still be for an expired event. So can one that was late because the client itself was paused.
 No grace covers every timeout, since "retention takes effect within a minute" bounds it.
+`TestAnEventCanBeReadWhenItsAckComesHoweverLateThatIs` shows it with a timeout of 90 s: the ack came after 100 or 130 s.
+
+**A failed attempt: leave such a retry in doubt.** `answerRetry` gave REQUEST_TIMED_OUT, which claims nothing, if the original was below the partition's start. No expired event was acknowledged then.
+But franz-go gives up no idempotent batch that is in doubt, and the event never comes back. In 3 runs of 3 the producer was still sending it again after six minutes, and its partition takes nothing behind such a batch.
+It also breaks the promise that a retry of one of the last five batches gets its offset for a week. And it does not help an ack that expires in a paused client's socket.
+So the ack stays. It says that the event was stored once, at that offset, which is true. Kafka answers the same, since it keeps a producer's state past retention.
+
+## A second reader's verdict
+
+The attempt stands, and the bug is not ours alone. On Apache Kafka 4.4.0, with `retention.ms=2000`, a scripted idempotent batch was sent again after 10 s. In three topics of three it was acknowledged at offset 0, while the log ran from 1 to 1.

@@ -11,7 +11,7 @@ An independent review tried listing it to all: KafkaJS counted 17 groups for 12,
 Where they were silent, kafka-python took 39 s, and aiokafka with `request_timeout_ms=3000` 41 s.
 
 **What is left.** Without the flag nothing has changed. And no server can shorten a client's wait for a silent address, since no byte reaches a living node meanwhile. That review measured minutes with stock settings,
-and no recovery in 400 s for KafkaJS's producer and for Java's without rebootstrap. [failover.md](../../docs/failover.md#when-every-node-is-replaced) has the settings that help.
+and no recovery in 400 s for KafkaJS's producer and for Java's without rebootstrap. [failover.md](../earlier-figures/failover.md#when-every-node-is-replaced) has the settings that help.
 The promise stands, and `TestFranzGoResumesSoonAfterAllNodesAreReplacedInSilence` is the expected failure, `replaced-in-silence`.
 
 **Cost.** With the flag, those clients see one broker more than there are nodes.

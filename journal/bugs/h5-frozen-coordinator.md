@@ -9,4 +9,4 @@ In [the same workload](../check-of-promises.md#at-4149cb2) the group then read w
 
 **The tests.** `TestAReaderGetsNoHintFromANodeThatCanNameNoAlias`, and with the real client `TestLibrdkafkaOutlivesAFrozenNodeWithoutARebalance`.
 
-**The cost.** After a freeze, each other node refuses one partition of one fetch. A consumer that reads only from the frozen node [cannot be nudged](../../docs/failover.md#consumers-and-a-frozen-node).
+**The cost.** After a freeze, each other node refuses one partition of one fetch. A consumer that reads only from the frozen node [cannot be nudged](../../docs/failover.md#direct-clients).

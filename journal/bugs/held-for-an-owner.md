@@ -14,9 +14,20 @@ until its timeout of 0.75 s. We take the rest of the delay to be franz-go's wait
 
 The check is still far narrower than at 7108f58, where any delay was expected. [A review](../reviews/held-lookups.md) found it wider than its evidence: a change of owner on any lane excuses all of a group's partitions.
 
+## A shorter wait for a failed owner
+
+Those 0.75 s were not a hold. A member gave the owner 600 ms to confirm its lane, if the feed was on time when the question came, and only then asked the store, which takes two round trips or more.
+An owner that has just failed was always on time. Now it has until its feed is 300 ms late, and no time if the view has no owner.
+
+In [the runs in virtual time](behind-a-heartbeat.md#making-way), 120 of each, that took the late groups from 9 to 3, and the OffsetForLeaderEpoch requests that timed out from 46 to 1.
+A longer series had 56 such timeouts in 320 runs, against 85 before both changes. They come in clumps, nine groups at a time, so that count says little.
+
+**What is left.** franz-go's first Metadata request after a failure is held for up to 0.85 s: 150 ms for the news, and 700 ms for an owner. A client with short timeouts gives up at 0.75 s, and asks again.
+The hold was not shortened, since a stock franz-go that is told of no leader waits 5 s. The excuse stays.
+
 ## Narrowed
 
-A member now waits for its owner's confirmation only until its feed is 300 ms late, and not at all if the lane has no owner. That is from the work that was set aside, which has [the figures](../set-aside/additions.md#a-shorter-wait-for-a-failed-owner).
+A member now waits for its owner's confirmation only until its feed is 300 ms late, and not at all if the lane has no owner. That was carried over from the work [above](#a-shorter-wait-for-a-failed-owner) while it was set aside.
 `TestAQuestionWaitsForAnOwnerThatHasJustFailedOnlyUntilItsFeedIsLate` fails without it. The cost is an earlier look at the store.
 
 ## A hold of 3.5 s

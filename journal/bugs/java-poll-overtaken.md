@@ -15,3 +15,5 @@ But that epoch is how Java notices [a topic that is made again](remade-topic.md)
 Metadata could leave out its leader epochs instead. But a fetch's hint has one too, and Java heeds [a hint away from a frozen node](../leaving-a-frozen-node.md) only by its epoch. That was not built.
 
 **The test.** `TestJavaSkipsNothingThoughItHearsOfANewLeaderInTheMiddleOfAPoll` has the real client, and is expected to fail. If the threads do not meet, it passes.
+
+**Behind a door** [no failure changes a partition's leader or its epoch](door-remade-topic.md), and the same test must read all 16 events there. By the client's source it still validates when a split or a merge gives a partition another broker, so the race is left for those moments. We did not run that.

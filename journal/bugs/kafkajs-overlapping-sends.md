@@ -32,4 +32,4 @@ The client awaits that answer, so a batch of that partition which follows it was
 To refuse it, nodes would have to refuse every KafkaJS producer that comes from such a node. `TestASendOfKafkaJSDoesNotOvertakeOneThatMetADeadNode` is expected to fail.
 
 **Sarama 1.38.1** met the same refusal, and its retries are faulty: with every third transaction aborted, 82 of 150 commits failed, and none of 401 on Kafka. The same fix serves it: 65 of 135 failed in a run before it, and none of 131 after. With a `Version` before 2.4 it gives no name, looks like later releases, and is refused as before.
-Through kills it also stored one or two idempotent events twice, in three runs of five. That was not traced. Probably it raises its epoch and sends them again, as in [new-epoch-duplicates](l19-new-epochs.md).
+Through kills it also stored one or two idempotent events twice, in three runs of five. It [sends them again in a new epoch, with new timestamps](old-sarama-duplicates.md), and does so on Kafka too.

@@ -63,7 +63,7 @@ There were three refusals as a straggler, and three bursts of 5 to 7 duplicates.
   The tests are `TestKafkaPythonHasTimeToReadItsLastAcksBeforeItsConnectionEnds` and `TestKafkaPythonHasTimeToReadAnAckThatLeavesAsItsNodeExits`.
   A client that stands still for longer still drops them, as does one that stands still for 25 ms while an idle connection is closed at an exit. Nothing shows a node that replies have been read: `TestKafkaPythonThatStandsStillReadsItsLastRepliesApartFromTheEnd`.
 
-With both changes, six such producers had no event repeated or reordered in twelve restarts. One producer of the first runs had 145 events reordered with no refusal, as its node came back. We did not trace that. It had kept them for 4 s,
+With both changes, six such producers had no event repeated or reordered in twelve restarts. One producer of the first runs had 145 events reordered with no refusal, as its node came back. [That has since been traced](#kafka-pythons-backlog). It had kept them for 4 s,
 because kafka-python asks for no Metadata while its other connections are full. It fits a late batch of a shared id, on its way through the new node while the client got a new map.
 
 **Java was refused for a tie of timestamps.** The same logs showed that. A burst has several batches in one millisecond, and if the map changed between them, the next was taken for a straggler of the last.
@@ -80,6 +80,26 @@ This changes what nodes tell each other. Builds since 0.1 that lack it name such
 
 **A topic can refuse such producers,** with `require.idempotence=true`. That is the only promise of "once and in order" that has no condition. The setting needs write version 2, since release 0.1 could not read its name.
 The tests are `TestATopicThatRequiresIdempotenceRefusesOtherProducersForGood` and "what the first release could not fold waits for the raise" (a test since deleted).
+
+## kafka-python's backlog
+
+We ran the trial of the 145 events again, with each request logged in the client: twelve direct producers of kafka-python 3.0.12 in pairs with one id, six partitions, and 36 restarts of three nodes in turn.
+Of 188,000 events, 49 of one producer were reordered, all in one batch and with no refusal.
+
+| time | |
+|--:|---|
+| 0 s | Node A stops. The producer's map still names it for half of the partitions, and it keeps their events. |
+| 4.38 s | A is back at the same address. |
+| 4.40 s | The producer connects, and sends A a batch of 49 events. |
+| 4.42 s | It has a new map, and sends the partition's next event to node B. Its twin has been appending there all along. |
+| | That event gets offset 19,623, and the backlog 19,629 to 19,677. |
+
+We had guessed that the backlog was over 100 ms late. It need not be. The owner waits for stragglers when a name's batches change nodes, and the twin's had made B the name's node already. So nothing waited, and a node that has just started is the slower way.
+The backlog was not refused afterwards, since its name is shared, and a node that has started again has no trail to compare its age with. `TestNoBacklogIsStoredBehindALaterBatchThatComesThroughATwinsNode` shows it with a delay of 20 ms, and that the order is kept without the twin.
+The logs of the first run are gone, so that it had this cause too is an inference from the same symptoms.
+
+It stays open. A wait at each new connection of a shared name would cure this case. But a large fleet with one id would then wait all the time, and [a wait for only some batches lets the others pass them](#a-second-wait-for-each-clientid-built-in-three-forms-and-not-kept). We did not build it.
+Behind a door a restart changes no broker of kafka-python's, so it has no second route. An id of its own for each producer avoids it too.
 
 ## Why the owner cannot close the rest
 
@@ -213,3 +233,5 @@ Producers whose timestamps fall stayed reordered. And a timely batch with an old
 **No fix that would close the bug is left to try,** as the proofs show, and nor is one that would close it for a stopping node, for ties or for kafka-python's duplicates. The last one that could narrow it at a stop [has been built](idle-at-a-stop.md).
 
 The last change that could have made one case rarer was [the second wait](#a-second-wait-for-each-clientid-built-in-three-forms-and-not-kept). It trades one disorder for another.
+
+Since then, [doors have narrowed the bug](late-batch-behind-doors.md), and a cluster can require idempotence in all its topics.

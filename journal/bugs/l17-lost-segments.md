@@ -79,4 +79,4 @@ That proof leaves open how old the lost segment may be. A quiet lane's last one 
 
 To cover that second too, we built the receipt from the table above: a segment is committed only once a second object says that it has landed, and a takeover looks for that at its seal.
 On one node and a store of 30 to 150 ms, at 2,000 events a second, an ack's median went from 163 to 296 ms and its p99 from 195 to 360 ms, in one run of each.
-The bug stays if the store loses its last puts together, since the receipt is the very last. It also fails `TestAnAppendWaitsForOnePutAndNoMore` and three tests of cold lanes, and is [set aside](../set-aside/receipt-before-each-ack.patch).
+The bug stays if the store loses its last puts together, since the receipt is the very last. It also fails `TestAnAppendWaitsForOnePutAndNoMore` and three tests of cold lanes, and is [set aside](../patches/receipt-before-each-ack.patch).

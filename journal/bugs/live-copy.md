@@ -28,13 +28,20 @@ An owner whose lane has needs and is not listed now drops them, by a record in i
 ## What is left
 
 Nothing waits for the frame that precedes an ack. If it is lost, or the coordinator changes, the commit's record lacks that batch until the part's owner says that its marker is committed.
-A copy with the coordinator's lane from that tenth of a second, and the partition's from just before the batch, passes. `TestAShardHearsOfABatchThoughItsFirstNoticeIsLost` is expected to fail.
+A copy with the coordinator's lane from that tenth of a second, and the partition's from just before the batch, meets all its needs. `TestAShardHearsOfABatchThoughItsFirstNoticeIsLost` is expected to fail.
 
 A node, unlike `verify`, also misses the needs of a lane whose `transactional/` object is not in the copy, or that the store will not serve. It warns of the second.
 
+## What `verify` does about that
+
+In that tenth of a second the shard still has the part's record, since it forgets one only when the marker is confirmed, and by then it has the need. So `verify` names each part of a committed transaction that the shard still has, unless its partition shows the marker.
+`TestVerifyNamesEachPartOfACommitWhoseMarkerIsNotInTheCopy` copies simulated buckets just after commits, and those have no needs at all.
+
+It is a note, and fails the audit only with `--copy`. A bucket whose nodes run or have crashed has such parts too and is sound, and nothing in it says that it is no copy. For the same reason a node cannot refuse one, so the bug stays listed. `recover` drops such a transaction.
+
 ## A roll call, tried and taken out
 
-Before it recorded a commit, the coordinator sent Check to each part's owner, which answered from memory in a frame with its progress. The code is [set aside](../set-aside/commit-hears-its-parts.patch).
+Before it recorded a commit, the coordinator sent Check to each part's owner, which answered from memory in a frame with its progress. The code is [set aside](../patches/commit-hears-its-parts.patch).
 Its first form failed 2 of 60 simulated runs. With three mends it passed 2,000, and the tests of whole clusters. An independent reading then found two more faults, which no simulated client could meet.
 
 | fault | |

@@ -37,9 +37,12 @@ No one thing. At that load's peaks, roots take up to 20 MB, partitions' state an
 | Fewer than 8 refs in the least root, which is 704 bytes. | They would exhaust the format's 14 levels within days, and roots are only a fifth of it. |
 | Charge the catalog for a busy partition, 4 KB in place of 400 bytes. | It would refuse for good the 100,000 idle partitions that 256 MiB holds today. |
 
+`TestTheShortestRootsOfAFullCatalogFitASmallNode` is expected to fail, as `index-roots`.
+It has passed since roots have been [kept encoded](../wide-lanes.md). What remains is `busy-partitions`.
+
 ## Encoded roots
 
-We then took from [the work that was set aside](../set-aside/wide-lanes.md) what needs no ledger of memory. A lane with over 1,024 roots keeps the short ones as a checkpoint encodes them (`format.KeptRoot`), in a third of the memory.
+We then took from [the work that was set aside](../wide-lanes.md) what needs no ledger of memory. A lane with over 1,024 roots keeps the short ones as a checkpoint encodes them (`format.KeptRoot`), in a third of the memory.
 That work left compacted and moved partitions' roots decoded, and we do not. Chores [share the partitions' states](wide-cold-start.md), a checkpoint's check keeps nothing of what it decodes, and a sweep reads 2 MiB of packs' heads at a time.
 
 A root is now decoded anew for each reader, so two places that compared pointers compare contents. One was added after that work, and would have kept a reader of a damaged pack waiting for ever.

@@ -4,7 +4,7 @@
 
 **The cause.** The successor, each rescuer and every node's replica all read the same thousands of slots, and left each other no processor.
 
-**The fix** is from [the work that was set aside](../set-aside/README.md). Readers take turns, and the others borrow what the first has read. [The design](../set-aside/one-cold-reader.md) has the options and figures. That run was not repeated on this tree.
+**The fix** is from [the work that was set aside](../set-aside.md). Readers take turns, and the others borrow what the first has read. [The design](../one-cold-reader.md) has the options and figures. That run was not repeated on this tree.
 
 **The test.** Without it `TestOneNodeReadsAColdLane` counts 25,285 gets of 3,000 slots.
 

@@ -4,7 +4,7 @@
 
 **The cause.** Unpacked segments could fill the whole tail while the new owner also read back what its predecessor wrote.
 
-**The fix** is from [the work that was set aside](../set-aside/README.md). While a lane has an earlier owner's segments to pack, appends may fill two thirds of the tail. [The account](../set-aside/memory-after-an-outage.md) has the profile and two wrong guesses.
+**The fix** is from [the work that was set aside](../set-aside.md). While a lane has an earlier owner's segments to pack, appends may fill two thirds of the tail. [The account](../memory-after-an-outage.md) has the profile and two wrong guesses.
 
 **The test.** `TestAppendsLeaveRoomForPackingWhatAnEarlierOwnerWrote` fails without it.
 

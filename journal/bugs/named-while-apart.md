@@ -2,7 +2,7 @@
 
 **This bug is open, as `named-while-apart`, and one fix was tried and not kept.** Nothing is lost.
 
-**How it showed.** An independent check of the promises dropped all packets between one member and its owner. In three runs of three, nodes named that member for 2.84 to 2.90 s, where [1.2 s is promised](../../docs/crews.md).
+**How it showed.** An independent check of the promises dropped all packets between one member and its owner. In three runs of three, nodes named that member for 2.84 to 2.90 s, where [1.2 s is promised](../../docs/failover.md#crews).
 Producers waited 3.2 s for an ack, and stock franz-go 3.5 s.
 
 **The cause.** A member leaves at once only if its owner's pings say that it is not strained, and that no other member is out of touch ([seat.go](../../internal/cluster/fitness/seat.go)). Without them it waits 2.4 s.

@@ -1,6 +1,6 @@
 # Readers were sent to a node that only clients could not reach
 
-**This bug is fixed for a node that has two clients connected directly, on Linux.** The rest is open as `named-while-cut`. Nothing is lost.
+**This bug is fixed for a node that has two clients connected directly, one of them an idempotent producer, on Linux.** The rest is open as `named-while-cut`. Nothing is lost.
 
 **How it showed.** An independent check's `single-faults` cuts clients off from one node for 20 s. In every run some events were not readable within 2 s: 77, 124 and, in ours, 140.
 
@@ -8,7 +8,7 @@
 
 ## The fix
 
-A paused client's machine still acknowledges replies and keep-alives. So after 200 ms without a request, a node takes up to 36 served connections as witnesses, and has the kernel send a keep-alive on each after a second of silence
+A paused client's machine still acknowledges replies and keep-alives. So after 200 ms without a request, a node takes up to 48 served connections as witnesses, and has the kernel send a keep-alive on each after a second of silence
 ([roll_call.go](../../internal/kafka/api/roll_call.go)). It leaves the maps and the brokers if all of these hold ([unheard.go](../../internal/cluster/fitness/unheard.go)):
 
 | condition | what it rules out |
@@ -16,12 +16,12 @@ A paused client's machine still acknowledges replies and keep-alives. So after 2
 | Every witness's machine has owed an answer for 400 ms and two round trips. | A site that goes down, while an idle client elsewhere still has its connection. |
 | Two clients, by address and `client.id`, fell silent together. | One bad client, and machines that die one after another. |
 | No request of any kind has come since. | A node that new clients can reach. |
-| One of those clients has kept sending requests to a neighbour meanwhile. | A failure on the clients' side. |
+| One of those clients, known by its producer id, has kept sending requests to a neighbour meanwhile. | A failure on the clients' side. |
 | If it is one machine, its clients had come steadily. | A verdict that their silence would not have led to anyway, 3 s later. |
 
 It comes back when a witness answers or a client comes. Otherwise it waits a minute for one machine, and for several until their connections time out.
 
-A node tells its neighbours at each tick which machines it has had requests from, as 32-bit hashes of address and `client.id`. A ping has no room for a field that commit 5b3c11be would skip, so that travels as an offer for a lane that cannot exist.
+A node tells its neighbours at each tick which machines it has had requests from, as 32-bit hashes of address and producer id. A ping has no room for a field that commit 5b3c11be would skip, so that travels as an offer for a lane that cannot exist.
 Old nodes drop it and send none, so a node whose neighbours are all old takes the 3.5 s.
 
 ## What the first form broke
@@ -44,9 +44,15 @@ Now the hash has the `client.id` too, so one of the silent clients itself must b
 
 The cost is that another client of the same machine no longer proves a cut, and that a crowd of clients can hide one as a crowd of machines could. Both leave the 3.5 s.
 
-**What is left is open, as `namesake-behind-a-nat`:** the other machine has a client with the same `client.id`, such as a library's default, and no connection to this node. Nothing that a plain producer sends tells the two apart.
+**That left `namesake-behind-a-nat`:** the other machine has a client with the same `client.id`, such as a library's default, and no connection to this node. Nothing that a plain producer sends tells the two apart.
 Two ways to narrow it were not built. Requiring two silent clients to be heard would still fail for two copies of one application, and would miss more true cuts.
 A neighbour could withhold an address whose other connections owe it an answer, but the silent machine need have none there. Taking the roll call out would end it, and bring back late reads and commits at every such cut.
+
+**The fifth form ends it.** The hash has a producer id in place of the `client.id`, since the cluster gives that to one client only. A connection has none until it has sent such a batch, and up to 12 witnesses are chosen for having one.
+`TestNoNodeLeavesTheMapsWhenAClientWithANamesakeBehindItsNATLosesItsNetworkForAMoment` fails without that.
+
+The cost is that a node whose clients are only consumers and plain producers takes the 3.5 s, as does one whose neighbours are all of commit 5d572859. A member id is unique too, but only its coordinator hears it.
+We did not keep the `client.id` for nodes that have no plain producer: it would still be a guess, and a sound node would still leave.
 
 ## Wrong guesses
 
@@ -70,7 +76,7 @@ These are that check's runs, each with a new seed, on seven cores. They are of t
 **Tests.** `TestANodeThatOnlyClientsCannotReachIsOfferedToNobodyFromTwoSecondsOnUntilTheyCan` fails without the fix.
 `TestARollCallFindsSilenceOnlyIfSeveralClientsFallSilentTogetherAndNoneAnswers`, `TestSilentMachinesMoveNothingIfTheyMayHaveDied` and `TestNoNodeLeavesTheMapsWhenAllClientsMachinesVanish` have the conditions, and `TestTheKernelTellsAnIdleClientFromOneThatIsCutOff` the kernel.
 
-**The cost.** A node sends up to 36 keep-alives a second, and each neighbour up to 20 messages, of four bytes for each machine and 1 KiB at most.
+**The cost.** A node sends up to 48 keep-alives a second, and each neighbour up to 20 messages, of four bytes for each machine and 1 KiB at most.
 
 ## What is left
 

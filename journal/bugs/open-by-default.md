@@ -9,6 +9,6 @@
 **Fix.** A node that authenticates nobody refuses a `--listen` or `--http` beyond loopback, unless it has `--allow-open`. The chart does not render without `sasl`, `tls.clientCA` or `allowOpen`.
 It passes the last as a variable, which an older image ignores, so that one can be put back. The peer port needs the cluster's key, and so is not checked.
 
-**Tests.** `TestAnOpenNodeListensBeyondLoopbackOnlyIfAllowed`, `TestDeploymentByHelmStartsANode`.
+**Tests.** `TestAnOpenNodeListensBeyondLoopbackOnlyIfAllowed`, `TestDeploymentByHelmStartsANodeAndADoor`.
 
 **Cost.** An open cluster needs the variable before it is upgraded.

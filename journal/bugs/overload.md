@@ -17,6 +17,6 @@ In the first three the nodes were full until the backlog had gone, and every eve
 **Cause of the last.** The shares of `--memory` add up to more than the heap, and only the tail gives way. Of 74 MB that were live in a heap of 79, producers' tables had 25, requests 13, old events for the readers that had fallen behind 12, and the tail 6.
 The collector then ran six times a second or more, and acks fell to about 4,000 a second.
 
-**Not taken.** The [one queue](../set-aside/one-queue.md) of the work that was set aside lets readers keep up in a flood. That is a rate, and it bounds none of those shares. On narrow links that tree kept less than this one.
+**Not taken.** The [one queue](../one-queue.md) of the work that was set aside lets readers keep up in a flood. That is a rate, and it bounds none of those shares. On narrow links that tree kept less than this one.
 
 **Left to try.** Have producers' tables and old reads give way too, once the tail is at its least. Narrow links were not run again.

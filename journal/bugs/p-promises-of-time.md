@@ -59,7 +59,7 @@ Reading faster cannot keep the promise. Any slot may hold events, so all must be
 
 ## librdkafka-stalls
 
-librdkafka sends one partition in a request, and five requests at a time, so it [catches up slowly](../../docs/failover.md#the-longest-gap) at the new owner. The figures are older than wide maps, and `make failover` was not run again.
+librdkafka sends one partition in a request, and five requests at a time, so it [catches up slowly](../earlier-figures/failover.md#the-longest-gap) at the new owner. The figures are older than wide maps, and `make failover` was not run again.
 
 **Next:** run it. If it still misses, widen the map of a producer at once when a node in it fails.
 

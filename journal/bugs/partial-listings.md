@@ -82,3 +82,10 @@ The first needs A or B to list the group. The second needs C not to, or it has t
 An independent reading accepted that for clients which keep repeats, and named two for which it is a choice and no proof.
 Sarama's `ClusterAdmin` removes repeats, but a program that asks each `Broker` sends the same request, and would get each group several times.
 aiokafka removes them too, and meets only the limit of 250 ms. To give it the groups that have just left is **left to try**. It names no software, so nodes can only guess at it, and a wrong guess gives another client a name twice.
+
+## Behind a door
+
+A door's first four brokers each list a fixed quarter of the shards, whichever nodes have them, and fail if one cannot be asked. So no move of a group and no age of Metadata can make a listing short, or repeat a name.
+`TestAListingBehindADoorHasEachNameOnceHoweverItsGroupsMoveMeanwhile` stops a node and adds two between the requests of one listing.
+
+That test also found a fault of joining the two lines of work. The refusal of names that another node may list too struck a door's brokers, which list other nodes' shards on purpose. We had taken it out of ListGroups and missed ListTransactions, so old franz-go could list no transactions through a door.

@@ -8,14 +8,14 @@
 
 ## Tried, and not kept
 
-[A patch](../set-aside/remade-topic-answers.patch) for e62eb0f3 has each connection remember the topic's id and its offset, for each partition that it reads. It has three answers for a fetch that asks a namesake for that same offset:
+[A patch](../patches/remade-topic-answers.patch) for e62eb0f3 has each connection remember the topic's id and its offset, for each partition that it reads. It has three answers for a fetch that asks a namesake for that same offset:
 
 - **Reset:** OFFSET_OUT_OF_RANGE, once.
 - **Rewind:** the same, and the connection's next question for that partition's latest offset gets the earliest. That is for `auto.offset.reset=latest`, the default of most.
 - **Refuse:** POLICY_VIOLATION, for as long as it asks for that offset.
 
 We ran the case above with group members of six clients, on one node and on three, once for each answer. These are the new events that a member got, of 30, if it was stopped while its topic was made again.
-Each cell has `earliest` and then `latest`. kafka-python got 30 throughout, and kafka-go 20, even without the patch. The first test, of an earlier build, saw kafka-python skip too. We have not traced that difference.
+Each cell has `earliest` and then `latest`. kafka-python got 30 throughout, and kafka-go 20, even without the patch. The first test, of an earlier build, saw kafka-python skip too. It did so once more behind a door: see [that test](../reviews/features-after-the-join.md#not-mended).
 
 | | nodes | as it is | reset | rewind | refuse |
 |---|---|---|---|---|---|
@@ -44,3 +44,7 @@ The last holds for any answer. A consumer that goes on and one that has sought t
 | Have the coordinator rebalance the group, and refuse its commits until then | A member may fetch before its next heartbeat. Under `latest` it would then skip what came during the rebalance too. |
 
 **The test.** `TestAReaderWithoutLeaderEpochsSkipsNothingOfATopicThatIsMadeAgain`, which is expected to fail.
+
+## librdkafka was ours
+
+librdkafka does check leader epochs. It was blind only because nodes [hide them from it](../librdkafka-deadlock.md). [Behind a door it has them again](door-remade-topic.md), and skips nothing. A direct client stays as it was, since there the epochs lead to a deadlock.

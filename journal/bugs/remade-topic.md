@@ -18,7 +18,7 @@ So an epoch of the old topic ends at the new one's start, wherever the old one l
 
 **The cost.** Such a topic's leader epochs are large numbers, and so are those of any topic whose name is in the same class. Its placement takes some 20 bytes more a partition.
 
-**Limits.** The ranges wrap after 100,000 slots of the catalog. A consumer that meets lower epochs then goes by its `auto.offset.reset`, and with `latest` still skips. Two namesakes share epochs only if their predecessors' deletions lie a multiple of that apart, or the old one had 10,000 epochs for each slot of its life.
+**Limits.** The ranges wrap after 100,000 slots of the catalog. A consumer that met lower epochs then went by its `auto.offset.reset`, which is [since mended](door-remade-topic.md#after-a-recovery). Two namesakes share epochs only if their predecessors' deletions lie a multiple of that apart, or the old one had 10,000 epochs for each slot of its life.
 A partition that a node of 5b3c11be places has the old epochs. A consumer whose positions have no epoch, such as librdkafka's or KafkaJS's, is not helped.
 
 **Tests.** `TestAnOldTopicsLeaderEpochEndsAtTheStartOfItsNamesake` and `TestFirstEpochsAreStoredAndFoldedAsAnAdoption`. The trial with four Java consumers failed before, and passes now.

@@ -11,3 +11,10 @@
 **The test.** `TestTheRetryOfACleanedBatchGetsNoOtherEventsAppendTime`.
 
 **The cost.** Such a retry may have one batch decompressed.
+
+## A batch that DeleteRecords has cut in two
+
+[An independent test](../reviews/merged-batches.md#two-misses-that-merging-does-not-cause) found that its retry got -1, though some of its events were still there. The node read from the batch's first offset, which was out of range.
+It now reads on from the partition's start, if that lies within the batch. `TestARetryGetsItsAppendTimeForAsLongAsOneOfItsEventsIsKept` fails without that.
+
+A batch that is gone entirely still gets -1, which means "no time" and claims nothing false. Its time is stored nowhere else: a producer's entry has 80 bytes, and five times would add half as much again to twenty million of them.

@@ -64,6 +64,11 @@ The next owner has the same records, and gets the same request on a new connecti
 It was so before when the Add was lost on its way, dropped after a pause, or refused for a missing topic. The last two are mended: the shard now takes note of such an Add, and a node repeats one that meets a move.
 It is new when the coordinator is replaced before the Add is stored. The fault runs have such a client, so their checker now expects that one symptom, where the history shows the lost Add and a fault.
 
+A rehearsal of CI failed on this very bug, which the checker did not recognise. The Add had gone to an isolated node, and the client's log shows that it timed out there. But the rig sees such a request only as the cut ends,
+which was 3 s after the refusal, and so it gave the Add to a later transaction. It now gives an unanswered request that a cut has held to its client's first transaction in that cut. The symptom that is excused is the same, and the bug is still open.
+Our first mend only moved the request's time, and the kept history still failed, since the request was with the wrong transaction. A second reader then found three histories that the next one excused wrongly.
+So the request must be seen as the cut ends, on a connection that the same producer's transaction before had used. That guess has [since been replaced](../fault-runs-by-chance.md#a-request-that-a-cut-has-held).
+
 A stray copy of the committed transaction's own Add passed for a new transaction's at a new owner. That is [fixed too](reversed-by-a-late-add.md).
 
 ## During an upgrade

@@ -20,7 +20,7 @@ A cluster that this build secures first has that from the start. In an older one
 **The cost.** The catalog has a new hint (tag 9). A checkpoint that an earlier build writes drops it. A deputy sends a certificate's other names after its host, where an owner of an earlier build then matches no ACL by host.
 A certificate with two common names loses the rights of the name that it passed for. A stored grant to a range, or to an address in another spelling, now takes effect.
 
-## Why an older cluster still shares rights
+## An older cluster shares rights until its raise
 
 That is `subject-order`. The stored grant `CN=admin,O=Kestrel` may have been meant for a certificate in either order: the bucket is the same in both cases, and so is each certificate's handshake. So a node that lets in the rightful one in both lets in the other too.
 
@@ -30,4 +30,6 @@ That is `subject-order`. The stored grant `CN=admin,O=Kestrel` may have been mea
 | Give the grant to the first certificate that uses it | The wrong one may come first, and would then lock out the right one. |
 | Do not start until the operator has chosen | It stops every such cluster's next restart, though few CAs have signed the same parts twice. A checkpoint from 7108f58 also drops the choice, in the middle of an upgrade. |
 
-None was built. The last would close it, at the price of the promise that a bucket opens in every later release.
+None of these was built. With format 3 there is a moment at which an operator is present and no old node is left, so `driftlog upgrade` now demands the choice.
+It refuses a cluster that takes certificates until it is given `--exact-subjects` or `--exact-subjects=false`. In one that takes none, nobody can be locked out, so it switches exact subjects on.
+Until the raise, nodes still warn at their start. `TestNoRaiseLeavesSubjectsSharingRightsUnlessTheOperatorSaysSo` tests the raise. The bug stays listed for the time before it, with its expected failure.

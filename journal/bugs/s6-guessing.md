@@ -3,7 +3,7 @@
 | how it showed | the cause | the fix | the test |
 |---|---|---|---|
 | An administrator that kept setting its password survived its deletion. | Its change was judged by the node's policy, which lacks the earlier changes of the same slot. | It is judged by the policy that it is planned on. | `TestAnAdministratorCannotUndoItsDeletionInTheSameSlot` |
-| Passwords could be guessed as fast as connections are made. | Nothing counted failures. | A [brake](../../docs/security.md#strangers) for each pair of a user and an address. | `TestGuessesAreBrakedForOneUserAtOneAddress` |
+| Passwords could be guessed as fast as connections are made. | Nothing counted failures. | A [brake](../../docs/security.md#limits) for each pair of a user and an address. | `TestGuessesAreBrakedForOneUserAtOneAddress` |
 | Wrong passwords over HTTP were not logged. | Only the Kafka port did so. | They are, with the address. | `TestAWrongPasswordOverHTTPIsReported` |
 | An open console took any Host, so a web page could read it by DNS rebinding. | Nothing looked. | On loopback it takes only local names. | `TestAnOpenConsoleOnLoopbackAnswersToNoOtherSitesName` |
 

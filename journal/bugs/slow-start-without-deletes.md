@@ -17,5 +17,5 @@
 1. The proof of the store ends by deleting its objects, and retried that for 3 s while every delete failed. It has done so since before 7108f58. It now goes on half a second after the first failure. `TestDeletesThatFailKeepNoNodeFromStarting` fails without that.
 2. No lane had a checkpoint from the last 68 s, so the new nodes had that much to read back. That is `cold-lane`, which is open. We infer that it is what filled the cores, and have no profile.
 
-The first fix takes 2.5 s off this story, which is not enough by itself. **The same coincidence can fail a run again.** The checker's 10 s are unchanged.
-The cure is for takeovers to come before replicas when a node is short of processor, and for only one node to read each cold lane.
+The first fix takes 2.5 s off this story, which is not enough by itself. Takeovers now come before replicas, and [one node reads each cold lane](../one-cold-reader.md).
+That took 10 s off the same story on eight cores, and showed the inference to be right. The checker's 10 s are unchanged.

@@ -25,10 +25,41 @@ In a trial of 70 s on real processes, four Java members and four of librdkafka c
 
 ## What is left
 
-An application that drops a topic in the middle of an assignment, and does not poll for 8 s, still takes the partitions after another member has got them.
+An application that drops a topic in the middle of an assignment, and does not poll for 8 s, still takes the partitions after another member has got them. [That now takes a fault](#with-no-fault-it-waits-as-kafka-does).
 `TestAPartitionThatAMemberIsAboutToTakeGoesToNoOtherThoughItSubscribesAnewAndIsSlowToPoll` is expected to fail.
 
 Until it polls, it sends just what a client sends that never began. Only a wait of the whole rebalance timeout covers both, and the second would then read nothing new for five minutes.
 With 10 s, the random orders already missed their limit for settling, though that was before the second fault above was mended.
 
 An acknowledgement of an earlier assignment can also pass for that of the revocation, if the two have the same partitions. The client must finish the one and begin the next while a single heartbeat is under way.
+
+## It is ours
+
+[With Java 4.4](../reviews/clients-defects-on-kafka.md#taken-while-subscribing), Apache Kafka 4.4 had two holders only after a heartbeat had failed. Driftlog has them with no fault, because after 8 s it fails a heartbeat itself, and believes the next.
+Kafka waits for the member's acknowledgement, and Java sent one at its next poll even when it had never begun on the partitions.
+
+To ask no question would match Kafka. It was not built: a client that acknowledges nothing, as the random orders' `skipsReturns` does, would then leave the partitions unread until it was expelled.
+Next, find out whether librdkafka or franz-go is such a client, and what Kafka does with it.
+
+## With no fault, it waits as Kafka does
+
+A second reader took that step. The two clients that look alike can mostly be told apart after all, by whether a heartbeat has failed. One that lost the reply with its partitions sends a complete heartbeat next, and one that has them does not.
+
+**The fix.** If this owner gave a member its newest partitions, and no complete heartbeat has come since, it is asked only 8 s before its rebalance timeout. Otherwise it is asked after 8 s, as before.
+
+| client | when it has heard of partitions, and has not begun on them |
+|---|---|
+| Java 4.4 | It acknowledges at its next poll, as the run on Kafka showed. |
+| franz-go | By its source it claims them at once, even before it knows their topic's name. |
+| librdkafka | By our reading it acknowledges nothing, if it is still looking the topic up. |
+
+Sixty members of librdkafka 2.17.0 each changed their topics 21 times, after pauses of 0 to 3.5 s with and without polling. Each had its last topic within 8 s in all 180 rounds, on the old build and the new. It took 8 s in 6 rounds before, and in 14 after. That was one run of each.
+
+**The cost.** A client that acknowledges nothing leaves those partitions unread, and gets no others, until 8 s before its `max.poll.interval.ms`. Kafka would wait for all of it, and then expel the member.
+
+**The tests.** `TestWithNoFaultAMemberThatHasDroppedATopicIsWaitedForUntilNearItsRebalanceTimeout` fails without the fix. So do the random orders, in which an application that is taking a dropped topic now stalls for 45 s.
+Their limit of 22 s for settling required the wrong answer of such a member, so it no longer runs while a client that acknowledges nothing is in just that state. That client must still not be expelled. A second reader accepted that, and asked that the test keep its own record of failed heartbeats and takeovers, which it now does.
+
+The random orders found one fault of the first version: a member that took its topic up again kept the long wait.
+
+**Not built.** A row for Java alone would have left that limit as it was. It would also have left the bug to librdkafka, and added a workaround.

@@ -7,7 +7,7 @@
 **Cause.** After a cold start a node can have each lane as a successor, as a replica, and in several chores' snapshots. Each was a full copy.
 An owner also kept a map for every partition that it had appended to, at 900 bytes, and a table with one producer had room for four.
 
-**Fix,** from [the work that was set aside](../set-aside/wide-lanes.md). Copies share a partition's state until a segment changes it (`State.Share`). The owner has one map, and tables begin with one row.
+**Fix,** from [the work that was set aside](../wide-lanes.md). Copies share a partition's state until a segment changes it (`State.Share`). The owner has one map, and tables begin with one row.
 A replica makes no second copy of what it loads, a sweep decodes only a checkpoint's outline, and a move takes 4,096 partitions at a time.
 
 | three nodes of 256 MiB, 1,000 events/s, a kill and a cold start | the highest peak in each run, MiB | most live heap |

@@ -66,3 +66,17 @@
 | [first-fixes-after-5b3c11be](first-fixes-after-5b3c11be.md) | Independent tests of 5b3c11be and of the first fixes after it, what those cost, and the leads that are left |
 | [fourth-fixes-after-5b3c11be](fourth-fixes-after-5b3c11be.md) | Independent tests of e62eb0f3 and of the fixes after it, what those cost, and the leads that are left |
 | [third-fixes-after-5b3c11be](third-fixes-after-5b3c11be.md) | The same for ed801684 |
+| [recover](recover.md) | An independent review of `driftlog recover`, and a reading of the audit log |
+| [copies-and-the-one-queue](copies-and-the-one-queue.md) | Copies of puts, the one queue and ledger, waking by partition, and one cold reader |
+| [check-of-0.2](check-of-0.2.md) | The independent check of release 0.2: its extra seed, and what cutting the manual had lost |
+| [transactions-and-commits-after-the-join](transactions-and-commits-after-the-join.md) | An independent test of the fixes to transactions and commits after the join |
+| [clients-defects-on-kafka](clients-defects-on-kafka.md) | An independent run of clients' defects on Apache Kafka 4.4 |
+| [features-after-the-join](features-after-the-join.md) | Recovery, import, undelete and doors, tested after the join |
+| [last-fixes-of-the-join](last-fixes-of-the-join.md) | A second reading of three late fixes, and of leads behind doors |
+| [quicker-doors](quicker-doors.md) | A second reading of the relay's rounds, resets, and whether "replace all" is as strict as before |
+| [put-price-and-a-waiting-answer](put-price-and-a-waiting-answer.md) | A second reading of `--put-price`, and of a timeout that the applications' test excuses |
+| [demand-alone](demand-alone.md) | Hand-overs and sizing, tested from outside: growth, a slow store and narrow links |
+| [lenders-and-suspicion](lenders-and-suspicion.md) | A second reading of lent bodies and of takeovers on suspicion, and two fault runs on an overloaded machine |
+| [merged-batches](merged-batches.md) | An independent test of merged batches |
+| [wrong-answers-row-by-row](wrong-answers-row-by-row.md) | Where each reported wrong answer stands, and a second reading of the attempts that failed |
+| [export-and-search](export-and-search.md) | An independent test of export, search and the list of clients |

@@ -4,7 +4,7 @@ All were made by models that had written none of the code, on real processes. Th
 
 | test | finds | not covered |
 |---|---|---|
-| the core, against every promise | deleted events at a cut-off owner after a slow store, late retention after a grace, `named-while-apart` | see [the verdicts](../../docs/promises.md) |
+| the core, against every promise | deleted events at a cut-off owner after a slow store, late retention after a grace, `named-while-apart` | see [the verdicts](../../test/promises.md) |
 | clients and connectors | four ways for kafka-python and aiokafka to commit what they should not, Sarama's skip after a marker, KafkaJS's key of zero, and a blink behind a NAT | |
 | limits and the operator's tools | two ways for our own refusal of memory to stop every node, a wrong seek on a smaller node, and a pass past `--memory` | TLS, certificates, guesses, the enforcing of ACLs, cuts, and the upgrade from format 1 |
 

@@ -15,8 +15,6 @@ import (
 
 	"github.com/twmb/franz-go/pkg/kadm"
 	"github.com/twmb/franz-go/pkg/kgo"
-
-	"driftlog/test/known"
 )
 
 // shortFreeze is long enough for a node to lose its lanes, and so short that its clients still await its answers when it wakes.
@@ -143,8 +141,13 @@ func (r *rig) wantTimeoutsOnlyInTheLongFreeze() {
 	for _, i := range r.instances {
 		said, err := os.ReadFile(i.LogPath)
 		r.must(err)
-		refused := func(found []string) bool { return strings.Contains(found[2], "connection refused") }
-		for n, found := range slices.DeleteFunc(newSession.FindAllStringSubmatch(string(said), -1), refused) {
+		// An instance that was frozen during a request can time out as it wakes, though the node has long since answered.
+		noNodeWasLate := func(found []string) bool {
+			at := r.loggedAt(found[1])
+			overslept := strings.HasSuffix(found[2], "with its answer waiting") && at.After(i.slept.from) && at.Before(i.slept.to.Add(retries))
+			return overslept || strings.Contains(found[2], "connection refused")
+		}
+		for n, found := range slices.DeleteFunc(newSession.FindAllStringSubmatch(string(said), -1), noNodeWasLate) {
 			if at, f := r.loggedAt(found[1]), r.freeze; n >= 2 || at.Before(f.from.Add(leastRetries)) || at.After(f.to.Add(retries)) || !strings.Contains(found[2], f.address+": i/o timeout") {
 				r.Errorf("the freeze of %s does not explain this line of %s: %s", f.address, i.Name, found[0])
 			}
@@ -172,7 +175,7 @@ func (r *rig) restartDelayedWorker() {
 	}
 	said, err := os.ReadFile(worker.LogPath)
 	if r.must(err); delayedWorker.Match(said) {
-		known.Shows(r.T, "connect-worker-delays-its-tasks", "it has joined anew, and has no tasks")
+		r.shows("connect-worker-delays-its-tasks", "it has joined anew, and has no tasks")
 		worker.Kill()
 		r.startAfresh(worker)
 		r.thawed = false

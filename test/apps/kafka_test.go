@@ -15,16 +15,18 @@ import (
 )
 
 // kafkaSettings differ from Kafka's defaults only where Driftlog's do: every ack is durable, and Flink's transactions may last an hour.
+// The cleaner also looks for work sooner.
 const kafkaSettings = `
 process.roles=broker,controller
 controller.listener.names=CONTROLLER
 default.replication.factor=3
 min.insync.replicas=2
 transaction.max.timeout.ms=3600000
+log.cleaner.backoff.ms=1000
 `
 
 // startKafka starts brokers at an address of the test's own, so that no other program takes a port while one is down.
-func (r *rig) startKafka() {
+func (r *rig) startKafka(libs string) {
 	host := fmt.Sprintf("127.1.%d.%d", rand.N(256), 1+rand.N(254))
 	var voters []string
 	for id := range nodes {
@@ -37,11 +39,11 @@ func (r *rig) startKafka() {
 		r.must(os.WriteFile(file, fmt.Appendf([]byte(kafkaSettings),
 			"node.id=%d\nlisteners=PLAINTEXT://%s,CONTROLLER://%s:%d\ncontroller.quorum.voters=%s\nlog.dirs=%s\n",
 			id, address, host, 9190+id, strings.Join(voters, ","), data), 0o644))
-		format := r.java(*kafkaLibs, "kafka.tools.StorageTool", "format", "--cluster-id", "ZHJpZnRsb2ctYmVuY2gtMQ", "--config", file)
+		format := r.java(libs, "kafka.tools.StorageTool", "format", "--cluster-id", "ZHJpZnRsb2ctYmVuY2gtMQ", "--config", file)
 		if said, err := exec.CommandContext(r.ctx, format[0], format[1:]...).CombinedOutput(); err != nil {
 			r.Fatalf("format %s: %v\n%s", name, err, said)
 		}
-		r.nodes = append(r.nodes, node{r.process(name, r.java(*kafkaLibs, "kafka.Kafka", file)), address})
+		r.nodes = append(r.nodes, node{r.process(name, r.java(libs, "kafka.Kafka", file)), address})
 	}
 	r.startNodes(r.nodes...)
 }

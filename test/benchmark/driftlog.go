@@ -35,7 +35,7 @@ func (r *rig) runDriftlog(ctx context.Context, w bench.Workload) (*bench.Report,
 	node.Flags, node.Env = append(node.Flags, r.security.nodeFlags...), append(node.Env, r.security.nodeEnv...)
 	storeFlags := append(strings.Fields(fmt.Sprint("--rate-limit ", shape.Throttle, " ", shape.StoreFlags)), r.security.storeFlags...)
 	cluster, err := localcluster.Start(ctx, localcluster.Config{
-		Binary: r.binary, Dir: dir, Node: node,
+		Binary: r.binary, Dir: dir, Node: node, Door: shape.Door,
 		InMemory: true, Latency: localstore.DefaultLatency,
 		Store: localcluster.Options{Flags: storeFlags, CPUs: r.cores.others},
 	})
@@ -65,10 +65,24 @@ func (r *rig) runDriftlog(ctx context.Context, w bench.Workload) (*bench.Report,
 	if err := awaitBrokers(ctx, target.Brokers, nodes, target.Security...); err != nil {
 		return nil, err
 	}
+	if shape.Door {
+		if target.Brokers, err = r.openDoor(ctx, cluster); err != nil {
+			return nil, err
+		}
+	}
 	if target.Store, err = openStore(ctx, cluster); err != nil {
 		return nil, err
 	}
 	return r.measure(ctx, w, target, nodes)
+}
+
+func (r *rig) openDoor(ctx context.Context, cluster *localcluster.Cluster) (seeds []string, _ error) {
+	door, err := cluster.NewDoor(0)
+	if err != nil {
+		return nil, err
+	}
+	door.CPUs = r.cores.others
+	return cluster.Seeds(), door.Restart(ctx)
 }
 
 func openStore(ctx context.Context, cluster *localcluster.Cluster) (store.Bucket, error) {

@@ -55,6 +55,9 @@ func newLibrary(words, brokers []string, caFile string, w bench.Workload) (*libr
 	if words[0] == "java" {
 		l.command = []string{"java", "-XX:+UseZGC", "-Dorg.slf4j.simpleLogger.defaultLogLevel=warn", "-cp", filepath.Join(folder, "*"), filepath.Join(programs, "Producers.java")}
 	}
+	if w.Compression != "" {
+		l.settings = append(l.settings, "compression.type="+w.Compression)
+	}
 	if caFile != "" {
 		for name, value := range client.WithTLS(caFile) {
 			l.settings = append(l.settings, name+"="+value)

@@ -59,19 +59,26 @@ func (s *session) auditEvents(ctx context.Context) error {
 	client := s.newClient(ctx, read.Client, dialDirectly, append([]kgo.Opt{kgo.ConsumeTopics(s.nameOf(history.Main)), patiently}, fromTheStart...)...)
 	defer client.Close()
 	var peaks peaks
+	merged := false
 	for len(unfinished) > 0 && ctx.Err() == nil {
 		s.poll(ctx, client, read, func(last *kgo.Record) {
 			stalled.Reset(patience)
 			if last.Offset+1 >= ends[last.Partition] {
 				delete(unfinished, last.Partition)
 			}
-		}).EachRecord(peaks.add)
+		}).EachRecord(func(record *kgo.Record) {
+			peaks.add(record)
+			merged = merged || showsMerging(record)
+		})
 	}
 	for p, end := range ends {
 		s.Record(history.Entry{Kind: history.AuditEnd, Topic: history.Main, Partition: p, Offset: end})
 	}
 	if len(unfinished) > 0 {
 		return fmt.Errorf("these partitions cannot be read to their ends: %v", unfinished)
+	}
+	if s.merges.Load() && !merged {
+		return errors.New("the main topic names a codec, and none of its batches was merged")
 	}
 	stalled.Stop()
 	return s.auditSeeks(ctx, &peaks)

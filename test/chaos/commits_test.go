@@ -24,7 +24,7 @@ import (
 // Both brokers are faultless until the first dies, and the second would serve the group at once. No timer of the member's is due meanwhile.
 func TestAFranzGoMemberOutlivesACoordinatorThatDiesWhileItAsksForItsCommits(t *testing.T) {
 	dir := t.TempDir()
-	s, err := beginSession(Load{Dir: dir}, 0)
+	s, err := beginSession(Load{Dir: dir}, 0, 0)
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -52,10 +53,10 @@ func (p *phases) newGroup(label string) *group {
 func (s *session) startReaders(p *phases) {
 	steady, crashing, laggard := p.newGroup(history.SteadyPrefix), p.newGroup(crashingGroup), p.newGroup(laggardGroup)
 	short := []kgo.Opt{kgo.SessionTimeout(crashingSession), kgo.HeartbeatInterval(time.Second), kgo.RebalanceTimeout(2 * crashingSession)}
-	for range membersPerGroup {
+	for _, seeds := range [membersPerGroup][]string{s.seeds(), s.doorSeeds()} {
 		// An eager member is told of every rebalance, even one that changes nothing.
 		p.readers.Go(func() {
-			s.consume(p.life, steady, kgo.Balancers(kgo.RangeBalancer()), kgo.HeartbeatInterval(time.Second))
+			s.consume(p.life, steady, kgo.SeedBrokers(seeds...), kgo.Balancers(kgo.RangeBalancer()), kgo.HeartbeatInterval(time.Second))
 		})
 		p.readers.Go(func() { s.crashAndResume(p, crashing, 0, short) })
 	}
@@ -86,6 +87,9 @@ var fromTheStart = []kgo.Opt{kgo.ConsumeStartOffset(kgo.NewOffset().AtStart()), 
 // consume is one member of a group, which commits only what it has recorded.
 func (s *session) consume(life context.Context, g *group, options ...kgo.Opt) {
 	read := history.Entry{Kind: history.Read, Client: s.newSeries().name("consumer"), Group: g.label, Topic: history.Main}
+	if isStock(g.label) {
+		read.Client += history.StockSuffix
+	}
 	options = append(options[:len(options):len(options)],
 		kgo.ConsumerGroup(s.nameOf(g.label)), kgo.ConsumeTopics(s.nameOf(history.Main)),
 		kgo.AutoCommitInterval(commitInterval), kgo.BlockRebalanceOnPoll(),
@@ -93,7 +97,7 @@ func (s *session) consume(life context.Context, g *group, options ...kgo.Opt) {
 			s.Record(history.Entry{Kind: history.Assigned, Client: read.Client, Group: g.label})
 			g.started.Store(true)
 		}))
-	client := s.newMember(life, read.Client, g.label == serverSideGroup, append(options, fromTheStart...)...)
+	client := s.newMember(life, read.Client, strings.HasPrefix(g.label, serverSideGroup), append(options, fromTheStart...)...)
 	defer client.CloseAllowingRebalance()
 	for life.Err() == nil {
 		s.poll(life, client, read, func(last *kgo.Record) {

@@ -98,7 +98,7 @@ func FailoverOfCrowd(ctx context.Context, load Load, cluster Cluster, crowd Crow
 		c := &crowdRun{rig: r, Crowd: crowd, ctx: ctx, random: r.random(scheduleStream), dir: load.Dir, progress: progress}
 		life, end := context.WithCancel(r.life)
 		defer end()
-		if err := errors.Join(r.createTopics(ctx), c.gather(life, load.Foreign)); err != nil {
+		if err := errors.Join(r.createTopics(ctx, load.Compression), c.gather(life, load.Foreign)); err != nil {
 			return err
 		}
 		sleep(ctx, 2*settle) // in which the clients start
@@ -143,7 +143,7 @@ func (c *crowdRun) gather(ctx context.Context, foreign []string) error {
 			}()
 		}
 		t := &till{client: name}
-		config := clients.Config{Brokers: []string{c.guardedDoor}, Topic: c.nameOf(history.Main), Log: c.logOf(ctx, name+"-consumer")}
+		config := clients.Config{Brokers: []string{c.guardedSeed}, Topic: c.nameOf(history.Main), Log: c.logOf(ctx, name+"-consumer")}
 		config.OnReport = func(r clients.Report) {
 			if r.Kind == clients.Event {
 				t.read(r.Partition, c.Now())
@@ -193,7 +193,7 @@ func (c *crowdRun) open(ctx context.Context, p *checkout, driver clients.Client)
 	}
 	config := clients.Config{Brokers: c.brokers(), Topic: topic, Settings: clients.Settings{"client.id": p.id}, Log: log}
 	if driver.Name == clients.Java.Name {
-		config.Brokers = []string{c.guardedDoor}
+		config.Brokers = []string{c.guardedSeed}
 	}
 	config.OnReport = func(report clients.Report) {
 		if number, err := strconv.Atoi(report.Key); err == nil && report.Kind == clients.Ack {

@@ -19,7 +19,7 @@ type Plan struct {
 
 func (p Plan) check() error {
 	var names []string
-	for _, e := range slices.Concat(episodes, crewEpisodes) {
+	for _, e := range slices.Concat(episodes, crewEpisodes, doorEpisodes) {
 		names = append(names, e.name)
 	}
 	for _, name := range p.Only {
@@ -72,9 +72,13 @@ func (r *rig) breakThings(ctx context.Context, plan Plan, duration time.Duration
 			play(&turn{s, ctx, rand.New(rand.NewPCG(random.Uint64(), 0))}, e)
 		}
 	}
-	main := &dealer{random: r.random(scheduleStream), deck: plan.deck(episodes)}
+	all, names := episodes, opening
+	if len(r.doors) > 0 {
+		all, names = slices.Concat(episodes, doorEpisodes), doorsOpening()
+	}
+	main := &dealer{random: r.random(scheduleStream), deck: plan.deck(all)}
 	crews := &dealer{random: r.random(crewStream), deck: plan.deck(crewEpisodes)}
-	first, remainder := openingOf(main.deck)
+	first, remainder := openingOf(main.deck, names)
 	for _, e := range shuffled(main.random, first) {
 		playOne(main.random, e, func(t *turn, e episode) { e.play(t) })
 	}
@@ -110,11 +114,12 @@ func cutDeck(deck []episode) (early, late []episode) {
 }
 
 // openingOf takes the opening out of a deck, so that a round is no longer for it.
-func openingOf(deck []episode) (first, remainder []episode) {
+func openingOf(deck []episode, names []string) (first, remainder []episode) {
+	all := slices.Concat(episodes, doorEpisodes)
 	remainder = slices.Clone(deck)
-	for _, name := range opening {
+	for _, name := range names {
 		named := func(e episode) bool { return e.name == name }
-		first = append(first, episodes[slices.IndexFunc(episodes, named)])
+		first = append(first, all[slices.IndexFunc(all, named)])
 		if i := slices.IndexFunc(remainder, named); i >= 0 {
 			remainder = slices.Delete(remainder, i, i+1)
 		}

@@ -8,7 +8,7 @@ import (
 
 func TestTheFirstRoundIsTheWholeDeckWithTheOpeningFirst(t *testing.T) {
 	deck := Plan{}.deck(episodes)
-	if first, remainder := openingOf(deck); len(first) != len(opening) || len(first)+len(remainder) != len(deck) {
+	if first, remainder := openingOf(deck, opening); len(first) != len(opening) || len(first)+len(remainder) != len(deck) {
 		t.Errorf("%d and %d of %d episodes", len(first), len(remainder), len(deck))
 	}
 }
@@ -25,7 +25,7 @@ func TestEveryEpisodeIsInTheEarlierHalfOfTheDeck(t *testing.T) {
 
 func TestTheOpeningIsPlayedWhicheverEpisodesAreAskedFor(t *testing.T) {
 	deck := Plan{Only: []string{"zombie"}}.deck(episodes)
-	if first, remainder := openingOf(deck); len(first) != len(opening) || len(remainder) != len(deck) {
+	if first, remainder := openingOf(deck, opening); len(first) != len(opening) || len(remainder) != len(deck) {
 		t.Errorf("%d and %d of %d episodes", len(first), len(remainder), len(deck))
 	}
 	if (Plan{Only: []string{"locusts"}}).check() == nil {

@@ -16,7 +16,7 @@ import (
 
 func TestALostSessionNamesTheDialWhoseErrorEndedIt(t *testing.T) {
 	dir := t.TempDir()
-	s, err := beginSession(Load{Dir: dir}, 0)
+	s, err := beginSession(Load{Dir: dir}, 0, 0)
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -15,5 +15,6 @@
 //	questions    probes.go, copies.go and watch.go during a run, audit.go after it; wire.go asks one node
 //	             directly, and routes.go tells an owner from the node that a client is sent to
 //	the faults   rig.go runs the cluster, secure.go with TLS; faults*.go and overload.go break it
-//	failover     failover*.go and crowd.go time stalls with the same rig
+//	doors        doors.go runs them, faults_doors.go breaks them, and door_clients.go says who uses them
+//	failover     failover*.go, crowd.go and stock*.go time stalls with the same rig
 package chaos

@@ -22,6 +22,8 @@ const (
 	foreignProducer = 1 << 31
 	// clockedProducer marks those that stamp each event with the time of sending, as clients do unless they are told otherwise.
 	clockedProducer = 1 << 28
+	// nearProducer marks those whose timestamps are spread over a week in the century's middle. Batches that are weeks apart are not merged.
+	nearProducer, nearSpan = 1 << 27, 7 * 24 * time.Hour
 )
 
 // eventOf makes an event from its id alone, so that any reader can check every byte and a history
@@ -36,10 +38,19 @@ func eventOf(id history.EventID) *kgo.Record {
 	for i := range value {
 		value[i] = '0' + byte(random.Uint64()%64)
 	}
+	millis := int64(random.Uint64() % uint64(timestampSpan.Milliseconds()))
+	if id.Producer()&nearProducer != 0 {
+		millis = ((timestampSpan - nearSpan) / 2).Milliseconds() + millis%nearSpan.Milliseconds()
+	}
 	return &kgo.Record{
 		Key: []byte(id.String()), Value: value, Headers: []kgo.RecordHeader{{Key: "opening", Value: value[:1]}},
-		Timestamp: time.UnixMilli(1 + int64(random.Uint64()%uint64(timestampSpan.Milliseconds()))),
+		Timestamp: time.UnixMilli(1 + millis),
 	}
+}
+
+// showsMerging reports whether an event that was sent with idempotence is in a batch with no producer.
+func showsMerging(record *kgo.Record) bool {
+	return record.ProducerID < 0 && idOfKey(record.Key).Producer()&(foreignProducer|history.PlainProducer) == 0
 }
 
 // idOf returns history.Torn unless key and value are exactly an event's.

@@ -131,7 +131,7 @@ func Failover(ctx context.Context, load Load, cluster Cluster, b Benchmark, prog
 		t := &trials{rig: r, Benchmark: b, ctx: ctx, random: r.random(scheduleStream), progress: progress}
 		life, end := context.WithCancel(r.life)
 		defer end()
-		if err = r.createTopics(ctx); err != nil {
+		if err = r.createTopics(ctx, load.Compression); err != nil {
 			return err
 		}
 		if t.meters, err = r.startMeters(life, load, b.Stock); err != nil {

@@ -30,7 +30,7 @@ func (r *rig) cut(name string, effect history.Effect, m *member, cut network.Cut
 
 // isolate leaves a node nothing but the store.
 func (r *rig) isolate(m *member, cut network.Cut) (mend func()) {
-	others := append(namesOf(r.running()), network.Clients)
+	others := append(namesOf(r.running()), network.Clients, doorsParty)
 	return r.cut("isolation", history.Isolated, m, cut, bothWays([]string{m.Name}, others))
 }
 

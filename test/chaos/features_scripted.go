@@ -16,7 +16,7 @@ import (
 )
 
 // scriptSettings follow the recommended ones. A transaction does not linger, and a fetch must fit in its timeout.
-// A consumer that is in no group may go back to its seed only by the rebootstrap timer, once all nodes are replaced. That has the value in docs/failover.md.
+// A consumer that is in no group may go back to its seed only by the rebootstrap timer, once all nodes are replaced. That has the value in docs/clients.md.
 var scriptSettings = map[string]clients.Settings{
 	"java":       {"consumer.request.timeout.ms": "3000", "consumer.fetch.max.wait.ms": "100", "consumer.metadata.recovery.rebootstrap.trigger.ms": "10000"},
 	"librdkafka": {"producer.linger.ms": "5", "consumer.socket.timeout.ms": "3000", "consumer.fetch.wait.max.ms": "100", "consumer.metadata.recovery.rebootstrap.trigger.ms": "10000"},
@@ -42,7 +42,7 @@ func (s *session) scripted(name string, script *clients.Script) library {
 		}
 		maps.Copy(settings, scriptSettings[name])
 		maps.Copy(settings, clients.Settings{
-			"bootstrap.servers": strings.Join(s.seeds(), ","), "client.id": r.name,
+			"bootstrap.servers": strings.Join(s.eitherSeeds(), ","), "client.id": r.name,
 			"producer.compression.type": r.codec, "consumer.group.id": s.nameOf(history.Tellers),
 		})
 		if r.transactionalID != "" {

@@ -22,7 +22,7 @@ func (t *tap) awaitCodes(key kmsg.Key, version int16, correlation int32, client 
 		return
 	}
 	q := question{key.Request(), history.Entry{
-		Kind: history.Answered, Client: client, Conn: t.id, Asked: t.session.Now(), Text: key.Name(), Value: int64(version),
+		Kind: history.Answered, Client: client, Conn: t.id, Asked: t.session.Now() - t.held, Text: key.Name(), Value: int64(version),
 	}}
 	q.SetVersion(version)
 	t.mu.Lock()
@@ -42,6 +42,7 @@ func (t *tap) recordCodes(q question, response kmsg.Response) {
 
 func (t *tap) recordCode(q question, code int16) {
 	q.entry.Code, q.entry.Node = code, t.session.nodeAt(t.address)
+	q.entry.ByDoor = t.session.isDoor(t.address)
 	_, q.entry.TLS = t.Conn.(*tls.Conn)
 	t.session.Record(q.entry)
 }

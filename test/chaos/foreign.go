@@ -20,7 +20,7 @@ const foreignRate = 100
 // A foreignClient is someone else's, run as a child process.
 type foreignClient struct {
 	clients.Client
-	// recommended are a producer's settings, which docs/failover.md explains.
+	// recommended are a producer's settings, which test/chaos/README.md explains.
 	recommended clients.Settings
 	// restless are added for a second producer, unless the first asks for Metadata often as it is.
 	restless clients.Settings
@@ -53,7 +53,7 @@ func (s *session) startForeign(p *phases, load Load) error {
 			return err
 		}
 		context.AfterFunc(p.life, func() { log.Close() })
-		config := clients.Config{Brokers: s.seeds(), Topic: s.nameOf(history.Main), Log: log}
+		config := clients.Config{Brokers: s.doorSeeds(), Topic: s.nameOf(history.Main), Log: log}
 		if err := s.startForeignProducer(p, client, client.Name, config, nil); err != nil {
 			return err
 		}
@@ -104,10 +104,12 @@ func (s *session) startForeignProducer(p *phases, client foreignClient, name str
 // startForeignConsumer keeps the stock settings.
 func (s *session) startForeignConsumer(p *phases, client foreignClient, config clients.Config) error {
 	g := p.newGroup(client.group())
-	if client.Name == clients.Java.Name && s.guardedDoor != "" {
-		config.Brokers = []string{s.guardedDoor} // see TestAStockJavaConsumerWaitsOverHalfItsSessionForASilentSeed
-	} else if client.Name == clients.Librdkafka.Name && s.seekersDoor != "" {
-		config.Brokers = []string{s.seekersDoor}
+	switch {
+	case s.doorName != "":
+	case client.Name == clients.Java.Name && s.guardedSeed != "":
+		config.Brokers = []string{s.guardedSeed} // see TestAStockJavaConsumerWaitsOverHalfItsSessionForASilentSeed
+	case client.Name == clients.Librdkafka.Name && s.seekersSeed != "":
+		config.Brokers = []string{s.seekersSeed}
 	}
 	config.Log = io.MultiWriter(config.Log, &logWatch{record: s.Record, client: client.Name + "-consumer", group: g.label})
 	config.Settings = s.security.settings(client.Client)

@@ -4,8 +4,10 @@ import (
 	"context"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
+	"driftlog/internal/batch"
 	"driftlog/internal/format"
 	"driftlog/internal/tools/localstore"
 	"driftlog/test/chaos/history"
@@ -79,7 +81,8 @@ func (l *landings) eventsIn(run format.Run, batches []byte) (events []history.Ev
 	if l.unrecorded[run.Partition.Topic] {
 		return nil
 	}
-	records, _ := recordsIn(batches, 0) // what does not decode has not landed
+	fetched, _, _ := batch.Take(nil, batches, len(batches), false) // without merged batches' rows
+	records, _ := recordsIn(slices.Concat(fetched...), 0)          // what does not decode has not landed
 	for _, record := range records {
 		if record.Key == nil {
 			l.unrecorded[run.Partition.Topic] = true

@@ -39,6 +39,8 @@ type Load struct {
 	Features []history.Feature
 	// Uncapped has every franz-go client use KIP-890. Without it the open bug old-transactions-fail fails most runs with transactions.
 	Uncapped bool
+	// Compression, if it is set, is the compression.type of the main topic and of those that expire or are trimmed. So their batches are merged.
+	Compression string
 	// Dir is for their logs.
 	Dir string
 }
@@ -52,7 +54,7 @@ type phases struct {
 
 // run keeps clients at work while meanwhile runs, then lets them finish.
 func (s *session) run(ctx context.Context, load Load, meanwhile func()) error {
-	if err := s.createTopics(ctx); err != nil {
+	if err := s.createTopics(ctx, load.Compression); err != nil {
 		return err
 	}
 	life, end := context.WithCancel(context.WithoutCancel(ctx))
@@ -67,6 +69,7 @@ func (s *session) run(ctx context.Context, load Load, meanwhile func()) error {
 	}()
 	s.startWriters(p, load.Rate)
 	s.startReaders(p)
+	s.startStockClients(p, load.Rate)
 	if err := s.startForeign(p, load); err != nil {
 		return err
 	}
@@ -112,17 +115,17 @@ func (s *session) await(ctx context.Context, what string, wait func()) {
 
 func (s *session) startWriters(p *phases, rate float64) {
 	for range steadyProducers {
-		steady := producer{history.Main, mainPartitions, rate * (1 - edgeShare - briefShare) / steadyProducers, dialDirectly}
+		steady := producer{history.Main, mainPartitions, rate * (1 - edgeShare - briefShare) / steadyProducers, dialDirectly, ""}
 		p.writers.Go(func() { s.produce(p.writing, p.life, steady) })
 	}
 	for range edgeProducers {
 		p.writers.Go(func() { s.produceAtTheEdge(p, rate*edgeShare/edgeProducers) })
 	}
 	p.writers.Go(func() {
-		s.produce(p.writing, p.life, producer{history.Brief, briefPartitions, rate * briefShare, dialDirectly})
+		s.produce(p.writing, p.life, producer{history.Brief, briefPartitions, rate * briefShare, dialDirectly, ""})
 	})
 	p.writers.Go(func() {
-		s.produce(p.writing, p.life, producer{history.Main, mainPartitions, rate * restlessShare, dialDirectly}, restlessly)
+		s.produce(p.writing, p.life, producer{history.Main, mainPartitions, rate * restlessShare, dialDirectly, ""}, restlessly)
 	})
 	s.startStrays(p)
 	s.startMapped(p)
@@ -140,6 +143,7 @@ type producer struct {
 	partitions int32
 	rate       float64
 	dial       dialer
+	suffix     string // of its name
 }
 
 // produceAtTheEdge is one short-lived machine after another. Half of them crash with appends in flight.
@@ -147,7 +151,7 @@ func (s *session) produceAtTheEdge(p *phases, rate float64) {
 	for p.writing.Err() == nil {
 		span := 2*time.Second + rand.N(30*time.Second)
 		writing, stop := context.WithTimeout(p.writing, span)
-		s.produce(writing, []context.Context{writing, p.life}[rand.N(2)], producer{history.Main, mainPartitions, rate, network.DialEdge})
+		s.produce(writing, []context.Context{writing, p.life}[rand.N(2)], producer{history.Main, mainPartitions, rate, network.DialEdge, ""})
 		stop()
 	}
 }
@@ -155,7 +159,7 @@ func (s *session) produceAtTheEdge(p *phases, rate float64) {
 // produce is one idempotent producer. When writing ends it waits for its acks, for as long as it lives.
 func (s *session) produce(writing, life context.Context, p producer, options ...kgo.Opt) {
 	events := s.newSeries()
-	random, name := s.random(uint64(events.producer)), events.name("producer")
+	random, name := s.random(uint64(events.producer)), events.name("producer")+p.suffix
 	life, end := context.WithCancel(life)
 	codec := oneOf(random, kgo.NoCompression(), kgo.GzipCompression(), kgo.SnappyCompression(), kgo.Lz4Compression(), kgo.ZstdCompression())
 	client := s.newClient(life, name, p.dial, append(options, kgo.ProducerBatchCompression(codec),
@@ -167,7 +171,7 @@ func (s *session) produce(writing, life context.Context, p producer, options ...
 		record.Topic, record.Partition = s.nameOf(p.topic), m.partition(random, p.partitions)
 		client.Produce(life, record, func(record *kgo.Record, err error) {
 			if err == nil {
-				s.acked(history.Entry{Topic: p.topic, Partition: record.Partition, Offset: record.Offset, Event: id})
+				s.acked(history.Entry{Client: name, Topic: p.topic, Partition: record.Partition, Offset: record.Offset, Event: id})
 			} else if life.Err() == nil {
 				s.Record(history.Entry{Kind: history.Failed, Client: name, Text: fmt.Sprintf("event %v: %v", id, err)})
 			}

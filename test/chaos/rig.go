@@ -34,6 +34,8 @@ type Cluster struct {
 	Latency localstore.Span
 	// Secure has every client and probe use TLS and SCRAM.
 	Secure bool
+	// Doors is how many doors there are. Several stand behind one name.
+	Doors int
 	// forSpeed keeps the store in memory, and leaves it unwatched and connections untapped.
 	forSpeed bool
 }
@@ -58,6 +60,7 @@ type rig struct {
 	config  Cluster
 	network network.Network
 	spoiled storeFaults
+	doors   []*door
 	// finishLandings is nil in a rig that is for speed.
 	finishLandings func() error
 	// life ends with the rig, or at the first thing that goes wrong with the rig itself.
@@ -73,6 +76,7 @@ type rig struct {
 type member struct {
 	*localcluster.Node
 	kafkaProxy, peerProxy network.Proxy
+	doorProxy             network.Proxy // if the rig has doors
 
 	// These are guarded by the rig's lock.
 	ready              bool
@@ -117,10 +121,13 @@ func startRig(ctx context.Context, s *session, dir string, config Cluster) (r *r
 	}
 	go s.watchSelf(r.life)
 	go s.watchStore(r.life, r.StoreEndpoint+"/"+localstore.DefaultBucket, config.Latency.Max)
-	r.openDoors()
+	r.openSeeds()
 	r.must(r.admitClients())
 	if r.add(config.Nodes); len(r.healthy()) < config.Nodes {
 		return nil, errors.Join(fmt.Errorf("the nodes did not start; their logs are in %s", r.LogDir()), r.close())
+	}
+	if err := r.openDoors(); err != nil {
+		return nil, errors.Join(err, r.close())
 	}
 	return r, nil
 }
@@ -130,6 +137,7 @@ func (r *rig) close() error {
 	err := context.Cause(r.life)
 	together(r.running(), r.kill)
 	r.fail(nil)
+	together(r.doors, (*door).Kill)
 	if err = errors.Join(err, r.Stop()); r.finishLandings != nil {
 		return errors.Join(err, r.finishLandings())
 	}
@@ -201,6 +209,9 @@ func (r *rig) add(count int) {
 		}
 		m := &member{Node: node, peerProxy: network.Proxy{Party: node.Name, Address: peer, Target: always(node.PeerAddr), Caller: r.callingNode}}
 		m.kafkaProxy = network.Proxy{Party: node.Name, Address: kafka, Target: always(node.KafkaAddr), Caller: someClient, Wrap: r.tapForeign(kafka)}
+		if !r.must(r.admitDoors(m)) {
+			return
+		}
 		added = append(added, m)
 	}
 	together(added, r.start)
@@ -240,12 +251,34 @@ func (r *rig) nextBinary() (binary string) {
 	return cmp.Or(binary, r.Store.Binary)
 }
 
+// listen serves all of some proxies or none, until they are closed.
+func (r *rig) listen(proxies ...network.Proxy) (closeAll func(), err error) {
+	var listeners []net.Listener
+	closeAll = func() {
+		for _, listener := range listeners {
+			listener.Close()
+		}
+	}
+	for _, proxy := range proxies {
+		listener, err := r.network.Listen(r.life, proxy)
+		if err != nil {
+			closeAll()
+			return nil, err
+		}
+		listeners = append(listeners, listener)
+	}
+	return closeAll, nil
+}
+
 // start starts a node that is down, and waits until it is ready.
 func (r *rig) start(m *member) {
 	m.Binary = r.nextBinary()
-	kafka, kafkaErr := r.network.Listen(r.life, m.kafkaProxy)
-	peer, peerErr := r.network.Listen(r.life, m.peerProxy)
-	if !r.must(errors.Join(kafkaErr, peerErr)) || !r.must(m.Start()) {
+	proxies := []network.Proxy{m.kafkaProxy, m.peerProxy}
+	if r.config.Doors > 0 {
+		proxies = append(proxies, m.doorProxy)
+	}
+	closeProxies, err := r.listen(proxies...)
+	if !r.must(err) || !r.must(m.Start()) {
 		return
 	}
 	life, end := context.WithCancel(r.life)
@@ -256,8 +289,7 @@ func (r *rig) start(m *member) {
 	go func() {
 		err := m.Wait()
 		end()
-		kafka.Close()
-		peer.Close()
+		closeProxies()
 		r.ended(m, err)
 		close(gone)
 	}()

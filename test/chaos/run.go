@@ -20,7 +20,7 @@ const HistoryFile = "history.jsonl.zst"
 // maxComplaintBytes is how much of what verify prints goes into a history.
 const maxComplaintBytes = 2000
 
-func beginSession(load Load, memoryBytes int64, lacks ...history.Means) (*session, error) {
+func beginSession(load Load, memoryBytes int64, doors int, lacks ...history.Means) (*session, error) {
 	for _, name := range load.Foreign {
 		if _, err := findForeign(name); err != nil {
 			return nil, err
@@ -38,7 +38,7 @@ func beginSession(load Load, memoryBytes int64, lacks ...history.Means) (*sessio
 	if err := os.MkdirAll(load.Dir, 0o755); err != nil {
 		return nil, err
 	}
-	began := history.Entry{Text: fmt.Sprintf("chaos-%d", load.Seed), Value: memoryBytes, Lacks: lacks, Features: load.Features}
+	began := history.Entry{Text: fmt.Sprintf("chaos-%d", load.Seed), Value: memoryBytes, Doors: doors, Lacks: lacks, Features: load.Features}
 	recorder, err := history.Create(filepath.Join(load.Dir, HistoryFile), began)
 	return &session{Recorder: recorder, seed: load.Seed, uncapped: load.Uncapped}, err
 }
@@ -48,7 +48,7 @@ func withRig(ctx context.Context, load Load, cluster Cluster, use func(*rig) err
 	if cluster.Nodes < leastNodes {
 		return fmt.Errorf("some faults need %d nodes; give --nodes as many or more", leastNodes)
 	}
-	s, err := beginSession(load, cluster.MemoryBytes, cluster.lacks()...)
+	s, err := beginSession(load, cluster.MemoryBytes, cluster.Doors, cluster.lacks()...)
 	if err != nil {
 		return err
 	}
@@ -65,6 +65,8 @@ func withRig(ctx context.Context, load Load, cluster Cluster, use func(*rig) err
 func Run(ctx context.Context, load Load, cluster Cluster, plan Plan, progress io.Writer) error {
 	if err := plan.check(); err != nil {
 		return err
+	} else if cluster.Doors == 1 {
+		return errors.New("doors fail too, so give --doors 2 or more")
 	}
 	return withRig(ctx, load, cluster, func(r *rig) error {
 		err := r.run(ctx, load, func() {
@@ -127,7 +129,7 @@ func (o Outside) lacks() []history.Means {
 
 // Record runs the load alone. The faults must be over by the end of its duration.
 func Record(ctx context.Context, load Load, cluster Outside) error {
-	s, err := beginSession(load, cluster.MemoryBytes, cluster.lacks()...)
+	s, err := beginSession(load, cluster.MemoryBytes, 0, cluster.lacks()...)
 	if err != nil {
 		return err
 	}

@@ -28,6 +28,8 @@ const (
 	// Shares of episodes that meet an idle cluster, and that meet an unwell store.
 	idleShare, troubledShare = 0.1, 0.15
 	idleLead                 = 1500 * time.Millisecond
+	// lastReplies is how long a busy machine may take to bring a reply to a client, and have it read.
+	lastReplies = 300 * time.Millisecond
 	// struckEvents is how many of a writer's last acks are then read by way of every healthy node.
 	struckEvents = 2
 	// crewShare is how many episodes are followed by one of the crews'.
@@ -292,10 +294,15 @@ func (t *turn) shrinkTo(survivors int, length time.Duration) {
 	t.add(len(healthy) - survivors)
 }
 
-// replaceAll spares the zombies, which wake among strangers.
+// replaceAll spares the zombies, which wake among strangers. The others' connections end only once clients have read their last
+// replies: see TestLibrdkafkaReturnsToItsSeedThoughItsLastBrokerDiesBehindMetadata.
 func (t *turn) replaceAll() {
 	healthy := t.healthy()
-	heal := t.inflict(lossOfAll, history.Down, nil, func() { together(healthy, t.kill) })
+	heal := t.inflict(lossOfAll, history.Down, nil, func() {
+		together(healthy, (*member).Pause)
+		time.Sleep(lastReplies)
+		together(healthy, t.kill)
+	})
 	t.endure(func() { heal(func() { t.add(len(healthy)) }) })
 }
 

@@ -15,7 +15,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kgo"
 	"github.com/twmb/franz-go/pkg/kmsg"
 	"github.com/twmb/franz-go/pkg/sasl"
-	"github.com/twmb/franz-go/pkg/sasl/scram"
+	"github.com/xdg-go/scram"
 
 	"driftlog/internal/auth"
 	"driftlog/internal/auth/localca"
@@ -31,6 +31,7 @@ type security struct {
 	ca       *localca.CA
 	node     localca.Issued
 	password string
+	user     *scram.Client
 }
 
 func newSecurity(dir string) (s *security, nodeFlags []string, err error) {
@@ -39,7 +40,12 @@ func newSecurity(dir string) (s *security, nodeFlags []string, err error) {
 		return nil, nil, err
 	}
 	node, err := ca.Issue("node")
-	return &security{ca, node, rand.Text()}, []string{"--tls-cert", node.File, "--tls-key", node.File, "--sasl", auth.ScramSHA512}, err
+	if err != nil {
+		return nil, nil, err
+	}
+	password := rand.Text()
+	user, err := scram.SHA512.NewClient(secureUser, password, "")
+	return &security{ca, node, password, user}, []string{"--tls-cert", node.File, "--tls-key", node.File, "--sasl", auth.ScramSHA512}, err
 }
 
 // admitClients puts the user and its ACLs in the bucket, before any node starts.
@@ -82,15 +88,29 @@ func (s *security) decrypt(conn net.Conn) net.Conn {
 	return tls.Server(conn, &tls.Config{Certificates: []tls.Certificate{s.node.Certificate}})
 }
 
-func (s *security) mechanism() sasl.Mechanism {
-	return scram.Auth{User: secureUser, Pass: s.password}.AsSha512Mechanism()
+// A login derives its key from the password once for all connections. franz-go's does so for each, which was a quarter of the rig's work.
+type login struct{ user *scram.Client }
+
+func (login) Name() string { return auth.ScramSHA512 }
+
+func (l login) Authenticate(context.Context, string) (sasl.Session, []byte, error) {
+	talk := loginTalk{l.user.NewConversation()}
+	_, first, err := talk.Challenge(nil)
+	return talk, first, err
+}
+
+type loginTalk struct{ *scram.ClientConversation }
+
+func (t loginTalk) Challenge(challenge []byte) (done bool, answer []byte, err error) {
+	text, err := t.Step(string(challenge))
+	return t.Done(), []byte(text), err
 }
 
 func (s *security) options() []kgo.Opt {
 	if s == nil {
 		return nil
 	}
-	return []kgo.Opt{kgo.SASL(s.mechanism())}
+	return []kgo.Opt{kgo.SASL(login{s.user})}
 }
 
 func (s *security) settings(client clients.Client) clients.Settings {
@@ -113,7 +133,7 @@ func (s *security) logIn(ctx context.Context, conn net.Conn) error {
 	if s == nil {
 		return nil
 	}
-	talk, message, err := s.mechanism().Authenticate(ctx, "")
+	talk, message, err := login{s.user}.Authenticate(ctx, "")
 	if err == nil {
 		_, err = roundTrip(conn, &kmsg.SASLHandshakeRequest{Version: 1, Mechanism: auth.ScramSHA512})
 	}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"math/rand/v2"
 	"net"
 	"slices"
@@ -51,11 +52,13 @@ type session struct {
 	*history.Recorder
 	seed    uint64
 	targets func() []target
-	// frontDoor, if set, is an address that leads to any node, and guardedDoor one that leads to none that is silent.
-	frontDoor, guardedDoor string
-	// seekersDoor is as frontDoor, and records where it leads.
-	seekersDoor string
-	rack        string // of every reader, if the nodes have zones
+	// anySeed, if set, is an address that leads to any node, and guardedSeed one that leads to none that is silent.
+	anySeed, guardedSeed string
+	// seekersSeed is as anySeed, and records where it leads.
+	seekersSeed string
+	// doorName is where the doors' clients bootstrap, if there are doors.
+	doorName string
+	rack     string // of every reader, if the nodes have zones
 	// featureLog takes the logs of the features' transactional franz-go clients.
 	featureLog io.Writer
 	security   *security
@@ -64,6 +67,8 @@ type session struct {
 	ids       atomic.Int64 // of faults, connections and requests
 	producers atomic.Uint32
 	authors   atomic.Uint32 // the features' producers, which have numbers of their own
+	newcomers atomic.Uint32 // for eitherSeeds
+	merges    atomic.Bool   // the main topic names a codec
 	takeovers atomic.Int64
 	starved   highest // the longest delay by the machine, in nanoseconds
 	// surging is when the latest surge ends, on the history's clock.
@@ -82,7 +87,7 @@ type session struct {
 	ownerships, sources sync.Map
 	// advertisers has the name of the node at each advertised address, even once that has gone.
 	advertisers sync.Map
-	// ledTo has the advertised address to which a door last led each caller's address.
+	// ledTo has the advertised address to which a seed last led each caller's address.
 	ledTo sync.Map
 	// probes are waited for before the history is closed.
 	probes sync.WaitGroup
@@ -130,14 +135,18 @@ func anyBroker(targets []target) string {
 
 // seeds are the addresses that a client starts with.
 func (s *session) seeds() []string {
-	if s.frontDoor != "" {
-		return []string{s.frontDoor}
+	if s.anySeed != "" {
+		return []string{s.anySeed}
 	}
 	return s.brokers()
 }
 
 func (s *session) newSeries() *series {
-	return &series{recorder: s.Recorder, producer: s.producers.Add(1)}
+	producer := s.producers.Add(1)
+	if s.merges.Load() && producer%8 != 0 {
+		producer |= nearProducer
+	}
+	return &series{recorder: s.Recorder, producer: producer}
 }
 
 // random gives each part of a run draws of its own, which the others' timing does not disturb.
@@ -147,7 +156,7 @@ type dialer func(ctx context.Context, network, address string) (net.Conn, error)
 
 var dialDirectly dialer = new(net.Dialer).DialContext
 
-// newClient makes a franz-go client with the recommended settings. When life ends it is cut off
+// newClient makes a franz-go client with the recommended settings, unless its id calls it stock. When life ends it is cut off
 // without a word, as by a crash.
 func (s *session) newClient(life context.Context, id string, dial dialer, options ...kgo.Opt) *kgo.Client {
 	client, err := kgo.NewClient(s.clientOptions(life, id, dial, options)...)
@@ -167,8 +176,12 @@ func (s *session) clientOptions(life context.Context, id string, dial dialer, op
 		}
 		return s.tap(s.security.encrypt(mortal{conn, context.AfterFunc(life, func() { conn.Close() })}), address, isOwn), nil
 	}
-	return slices.Concat(bench.RecommendedOptions(), []kgo.Opt{
-		kgo.SeedBrokers(s.seeds()...), kgo.ClientID(id), kgo.Dialer(tapped), kgo.WithContext(life),
+	recommended, seeds := bench.RecommendedOptions(), s.eitherSeeds()
+	if isStock(id) {
+		recommended, seeds = nil, s.doorSeeds()
+	}
+	return slices.Concat(recommended, []kgo.Opt{
+		kgo.SeedBrokers(seeds...), kgo.ClientID(id), kgo.Dialer(tapped), kgo.WithContext(life),
 		kgo.DisableClientMetrics(), kgo.Rack(s.rack), kgo.RecordPartitioner(kgo.ManualPartitioner()),
 		// A proxy accepts a connection before it knows whether it can pass it on.
 		kgo.AlwaysRetryEOF(),
@@ -200,7 +213,8 @@ type topicPlan struct {
 	settings   map[string]*string
 }
 
-func (s *session) createTopics(ctx context.Context) error {
+func (s *session) createTopics(ctx context.Context, compression string) error {
+	s.merges.Store(compression != "")
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	admin := kadm.NewClient(s.newClient(ctx, ownClientPrefix+"admin", dialDirectly, patiently))
@@ -210,7 +224,11 @@ func (s *session) createTopics(ctx context.Context) error {
 		{history.Main, mainPartitions, nil}, {history.Brief, briefPartitions, brief}, {floodTopic, 1, brief},
 		{mortalTopic, mortalPartitions, nil}, {ballastTopic, ballastPartitions, brief},
 	}, s.featureTopics()...) {
-		_, err := admin.CreateTopic(ctx, topic.partitions, -1, topic.settings, s.nameOf(topic.label))
+		settings := map[string]*string{}
+		if maps.Copy(settings, topic.settings); compression != "" && (topic.label == history.Main || topic.label == history.Brief || topic.isTrimmed()) {
+			settings["compression.type"] = &compression
+		}
+		_, err := admin.CreateTopic(ctx, topic.partitions, -1, settings, s.nameOf(topic.label))
 		if errors.Is(err, kerr.TopicAlreadyExists) {
 			return fmt.Errorf("this cluster has the topics of %s already: choose another --seed", s.Began.Text)
 		} else if err != nil {

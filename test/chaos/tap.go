@@ -36,6 +36,8 @@ type tap struct {
 	lookup atomic.Pointer[history.Entry]
 
 	requests, responses framer
+	// held is how long ago the client sent what is being written. It belongs to the writer.
+	held time.Duration
 	// ofLibrdkafka says that the client has named that library.
 	ofLibrdkafka atomic.Bool
 
@@ -59,6 +61,9 @@ func (s *session) tap(conn net.Conn, address string, watches func(client string)
 		waiting: map[int32]question{}, timed: map[int32]history.Entry{}, fetched: map[int32]bool{},
 	}
 }
+
+// Held makes a tap a [network.Watcher]. At a proxy it sees a request only once the cut that held it has ended.
+func (t *tap) Held(d time.Duration) { t.held = d }
 
 func (t *tap) Write(bytes []byte) (int, error) {
 	t.requests.feed(bytes, t.asked)

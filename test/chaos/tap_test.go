@@ -8,18 +8,20 @@ import (
 	"path/filepath"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"driftlog/test/chaos/history"
+	"driftlog/test/chaos/network"
 )
 
 // overhear passes a request and its answer through a tap, a byte at a time, and returns what that recorded.
 func overhear(t *testing.T, request kmsg.Request, response kmsg.Response, earlier ...kmsg.Request) (entries []history.Entry) {
 	t.Helper()
 	dir := t.TempDir()
-	s, err := beginSession(Load{Dir: dir}, 0)
+	s, err := beginSession(Load{Dir: dir}, 0, 0)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -82,7 +84,7 @@ func TestTheTapTellsAcknowledgedCommitsFromRefusedOnes(t *testing.T) {
 
 func TestTheTapRecordsALongWaitForEachPartitionOfAFetchSession(t *testing.T) {
 	dir := t.TempDir()
-	s, err := beginSession(Load{Dir: dir}, 0)
+	s, err := beginSession(Load{Dir: dir}, 0, 0)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -129,7 +131,7 @@ func TestAnEventIsKnownByItsBytesAndByNoOthers(t *testing.T) {
 func FuzzTap(f *testing.F) {
 	commit := &kmsg.OffsetCommitRequest{Version: 9, Topics: []kmsg.OffsetCommitRequestTopic{{}}}
 	f.Add(kmsg.NewRequestFormatter(kmsg.FormatterClientID("java")).AppendRequest(nil, commit, 0), make([]byte, 16))
-	s, err := beginSession(Load{Dir: f.TempDir()}, 0)
+	s, err := beginSession(Load{Dir: f.TempDir()}, 0, 0)
 	if err != nil {
 		f.Fatal(err)
 	}
@@ -140,4 +142,18 @@ func FuzzTap(f *testing.F) {
 		tap.requests.feed(requests, tap.asked)
 		tap.responses.feed(responses, tap.answered)
 	})
+}
+
+func TestARequestThatAProxyHasHeldIsRecordedAsAskedWhenItWasSent(t *testing.T) {
+	s, err := beginSession(Load{Dir: t.TempDir()}, 0, 0)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer s.Close()
+	tap := s.tap(nil, "", isForeign).(*tap)
+	network.Watcher(tap).Held(time.Hour)
+	tap.requests.feed(kmsg.NewRequestFormatter(kmsg.FormatterClientID(featureMark)).AppendRequest(nil, &kmsg.EndTxnRequest{}, 7), tap.asked)
+	if e := tap.waiting[7].entry; e.Kind != history.Answered || s.Now()-e.Asked < time.Hour {
+		t.Errorf("at %v the tap has %+v", s.Now(), e)
+	}
 }

@@ -78,10 +78,10 @@ func (t *tap) recordFetchRefusal(q question, response *kmsg.FetchResponse) {
 	}
 }
 
-// nodeBehind names the node that an advertised address or the front door led to, even if it has since gone. conn is nil if the dial failed.
+// nodeBehind names the node that an advertised address or the seed led to, even if it has since gone. conn is nil if the dial failed.
 func (s *session) nodeBehind(address string, conn net.Conn) string {
 	advertised := any(address)
-	if conn != nil && address == s.frontDoor {
+	if conn != nil && address == s.anySeed {
 		advertised, _ = s.ledTo.Load(conn.LocalAddr().String())
 	}
 	found, _ := s.advertisers.Load(advertised)

@@ -10,8 +10,6 @@ import (
 
 	"github.com/twmb/franz-go/pkg/kadm"
 	"github.com/twmb/franz-go/pkg/kgo"
-
-	"driftlog/test/known"
 )
 
 const readToTheEnd = `
@@ -31,7 +29,7 @@ func TestKafkaJSReadsNoAbortedEventThoughOneHasTheKeyZero(t *testing.T) {
 			event := &kgo.Record{Topic: r.name, Key: make([]byte, 4), Value: []byte(value)}
 			r.must(errors.Join(producer.BeginTransaction(), producer.ProduceSync(r.ctx, event).FirstErr(), producer.EndTransaction(r.ctx, value != "aborted")))
 		}
-		command := exec.CommandContext(r.ctx, "node", "-e", readToTheEnd, strings.Join(r.brokers, ","), r.name)
+		command := exec.CommandContext(r.ctx, "node", "-e", readToTheEnd, strings.Join(r.seeds(), ","), r.name)
 		var err error
 		command.Dir, err = client.Folder()
 		r.must(err)
@@ -85,10 +83,14 @@ func TestAiokafkaCommitsNoEventOfATransactionThatWasDeniedAGroup(t *testing.T) {
 		if outcome := run("other", "aborted"); outcome != "denied, refused" {
 			t.Errorf("it is %s", outcome)
 		}
-		if outcome := run("allowed,other", "aborted"); outcome == "denied, committed" {
-			known.Shows(t, "aiokafka-second-group", "it is %s", outcome)
-		} else if outcome != "denied, refused" {
+		if outcome := run("allowed,other", "aborted"); outcome != "denied, refused" {
 			t.Errorf("with two groups it is %s", outcome)
+		}
+		_, err = s.admin.CreateACLs(s.ctx, kadm.NewACLs().Deny("User:CN=ledger").Groups("allowed").
+			ResourcePatternType(kadm.ACLPatternLiteral).Operations(kadm.OpDescribe))
+		s.must(err)
+		if outcome := run("allowed", "kept"); outcome != "committed" {
+			t.Errorf("with a group that it may read and not describe, it is %s", outcome)
 		}
 	})
 }

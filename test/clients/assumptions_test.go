@@ -47,7 +47,7 @@ func TestEveryClientReadsWhatATopicHasRewritten(t *testing.T) {
 }
 
 func TestConfigCommandSetsTheClustersDefaultsAndDescribesBrokersAndGroups(t *testing.T) {
-	r := newRig(t, 1)
+	r := newRig(t, 1, directly)
 	brokers := func(args ...string) string {
 		return r.tool("ConfigCommand", append(args, "--entity-type", "brokers")...)
 	}
@@ -64,7 +64,7 @@ func TestConfigCommandSetsTheClustersDefaultsAndDescribesBrokersAndGroups(t *tes
 }
 
 func TestToolsFindNothingToElectOrReassign(t *testing.T) {
-	r := newRig(t, 1)
+	r := newRig(t, 1, directly)
 	const reassign = "reassign.ReassignPartitionsCommand"
 	r.wantMatch(r.tool(reassign, "--list"), "No partition reassignments found")
 	r.wantMatch(r.tool("LeaderElectionCommand", "--election-type", "preferred", "--topic", r.name, "--partition", "0"), "Valid replica already elected")
@@ -85,7 +85,8 @@ func TestToolsFindNothingToElectOrReassign(t *testing.T) {
 func TestToolsAreToldWhatIsNotSupported(t *testing.T) {
 	r := newRig(t, 1)
 	for _, command := range [][]string{
-		{"ConfigCommand", "--alter", "--entity-type", "clients", "--entity-name", "ledger", "--add-config", "producer_byte_rate=1000"},
+		{"ConfigCommand", "--alter", "--entity-type", "clients", "--entity-name", "ledger", "--add-config", "controller_mutation_rate=10"},
+		{"ConfigCommand", "--alter", "--entity-type", "ips", "--entity-name", "127.0.0.1", "--add-config", "connection_creation_rate=10"},
 		{"ConfigCommand", "--alter", "--entity-type", "groups", "--entity-name", "ledger", "--add-config", "consumer.session.timeout.ms=50000"},
 		{"DelegationTokenCommand", "--describe", "--command-config", os.DevNull},
 	} {
@@ -99,7 +100,7 @@ func TestToolsAreToldWhatIsNotSupported(t *testing.T) {
 
 // refusedTool returns all that a tool says, however it ends.
 func (r *rig) refusedTool(class string, args ...string) string {
-	cmd, err := KafkaTool(r.ctx, class, append([]string{"--bootstrap-server", strings.Join(r.brokers, ",")}, args...)...)
+	cmd, err := KafkaTool(r.ctx, class, append([]string{"--bootstrap-server", strings.Join(r.seeds(), ",")}, args...)...)
 	r.must(err)
 	said, _ := cmd.CombinedOutput() // some exit with 0 even so
 	return string(said)

@@ -16,7 +16,7 @@ import (
 // Each dial lengthens librdkafka's wait before its next of that broker, even one that works. The cuts are too short for any node to notice.
 func TestAStockLibrdkafkaConsumerReadsInTimeOnceClientsCanReachANodeAgain(t *testing.T) {
 	const partitions, cuts, cutLasts, apart, watched = 24, 2, 100 * time.Millisecond, 2 * time.Second, time.Second
-	r := newRig(t, partitions)
+	r := newRig(t, partitions, directly)
 	r.must(Librdkafka.Install())
 	var paths network.Network
 	node, err := r.cluster.NewNode()

@@ -17,7 +17,6 @@ import (
 
 	"driftlog/internal/tools/bench"
 	"driftlog/internal/tools/localcluster"
-	"driftlog/test/known"
 )
 
 // journal/sessions.md has this test's figures for each of these.
@@ -80,9 +79,9 @@ func testChurn(t *testing.T, s shape, fault string, able func(Client) bool) {
 				case !healed.IsZero() && time.Since(healed) > endsWithin:
 					t.Errorf("%s, and that was %v after the last pause", figure, time.Since(healed))
 				case !healed.IsZero():
-					known.Shows(t, "joins-never-meet", "%s", figure)
+					r.shows("joins-never-meet", "%s", figure)
 				case fault == "pause": // a live member may have put a question to the frozen node, or read from that alone
-					known.Shows(t, "dead-member-under-pauses", "%s", figure)
+					r.shows("dead-member-under-pauses", "%s", figure)
 				default:
 					t.Error(figure)
 				}

@@ -27,7 +27,7 @@ type Client struct {
 	Cooperative Settings
 	// Static says that the driver takes "group.instance.id".
 	Static bool
-	// Recommended are the settings for a producer that docs/failover.md explains, if it has any.
+	// Recommended are the settings for a producer that test/chaos/README.md explains, if it has any.
 	Recommended Settings
 
 	folder  string                    // of its installation, which is also a target of drivers/Makefile

@@ -15,7 +15,6 @@ import (
 
 	"driftlog/internal/tools/localcluster"
 	"driftlog/internal/tools/localstore"
-	"driftlog/test/known"
 )
 
 const (
@@ -76,9 +75,9 @@ func TestGroupSharesATopicAndResumesFromItsCommits(t *testing.T) {
 
 // The node that dies leads a share of the partitions. Unless it is a member, it also owns a lane and is the group's coordinator.
 func TestClientsCarryOnAcrossANodesDeath(t *testing.T) {
-	inEachRole(t, func(t *testing.T, s shape, victim role) {
+	carryOn := func(t *testing.T, s shape, victim role, able func(Client) bool) {
 		const eventsPerSecond, acksPerPhase = 300, 1500
-		forEachClient(t, anyClient, func(t *testing.T, client Client) {
+		forEachClient(t, able, func(t *testing.T, client Client) {
 			r := newRigWithin(t, manyPartitionsFor(client), patienceWith(client), s)
 			consumer, producer := r.startConsumer(client, nil), r.startProducer(client, settingsAcrossADeath(client))
 			consumer.excused = excusedAcrossADeath(client)
@@ -95,7 +94,7 @@ func TestClientsCarryOnAcrossANodesDeath(t *testing.T) {
 			r.waitFor("the group to commit everything", r.committedToEnd)
 			r.stop(consumer) // which fails at any other error
 			if failures := consumer.all(Failure); len(failures) > 0 {
-				known.Shows(t, "old-franz-go-rejoins", "%s", failures[0].Error)
+				r.shows("old-franz-go-rejoins", "%s", failures[0].Error)
 			}
 			if client.Idempotent {
 				r.wantSendOrder(acks)
@@ -104,7 +103,9 @@ func TestClientsCarryOnAcrossANodesDeath(t *testing.T) {
 			}
 			r.wantResumeAtEnd(client)
 		})
-	})
+	}
+	inEachRole(t, func(t *testing.T, s shape, victim role) { carryOn(t, s, victim, anyClient) })
+	t.Run("door", func(t *testing.T) { carryOn(t, behindADoor, (*rig).coordinator, among("franz-go-1.18.1")) })
 }
 
 func TestBatchesKeepTheirCodec(t *testing.T) {
@@ -249,14 +250,13 @@ func (r *rig) wantNoSequenceErrors(producer *recorder) {
 // plain batches, and says nothing.
 func (r *rig) wantCodecsNamedByKeys(events int) {
 	r.Helper()
-	numbers := map[string]uint8{"gzip": 1, "snappy": 2, "lz4": 3, "zstd": 4}
 	reader := r.connect(kgo.ConsumeTopics(r.name))
 	for read := 0; read < events; {
 		fetches := reader.PollFetches(r.ctx)
 		r.must(fetches.Err())
 		for _, event := range fetches.Records() {
 			codec, _, _ := strings.Cut(string(event.Key), "-")
-			if got := event.Attrs.CompressionType(); got != numbers[codec] {
+			if got := event.Attrs.CompressionType(); got != codecNumbers[codec] {
 				r.Fatalf("%s is in a batch with codec %d", event.Key, got)
 			}
 			read++

@@ -15,7 +15,7 @@ func (r *rig) runPython(client Client, program string, args ...string) string {
 	folder, err := client.Folder()
 	r.must(err)
 	var log strings.Builder
-	command := exec.CommandContext(r.ctx, filepath.Join(folder, "bin", "python"), append([]string{"-c", program, strings.Join(r.brokers, ","), r.name}, args...)...)
+	command := exec.CommandContext(r.ctx, filepath.Join(folder, "bin", "python"), append([]string{"-c", program, strings.Join(r.seeds(), ","), r.name}, args...)...)
 	command.Stderr = &log
 	output, err := command.Output()
 	if err != nil {

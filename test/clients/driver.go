@@ -9,6 +9,7 @@ import (
 	"io"
 	"maps"
 	"os/exec"
+	"slices"
 	"strings"
 	"time"
 
@@ -64,6 +65,9 @@ func (c Client) start(ctx context.Context, mode string, config Config) (*Driver,
 		command = append(command, name+"="+value)
 	}
 	d := &Driver{cmd: exec.CommandContext(ctx, command[0], command[1:]...), done: make(chan struct{})}
+	if url := config.Settings[tokenURL]; url != "" && c.isJava() {
+		d.cmd.Args = slices.Insert(d.cmd.Args, 1, "-Dorg.apache.kafka.sasl.oauthbearer.allowed.urls="+url)
+	}
 	if err := d.launch(config.Log, func(output io.Reader) error { return readReports(output, config.OnReport) }); err != nil {
 		return nil, err
 	}

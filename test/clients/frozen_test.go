@@ -35,7 +35,7 @@ func TestLibrdkafkaOutlivesAFrozenNodeWithoutARebalance(t *testing.T) {
 
 // The cluster grew from one node, and has too little load for a second lane.
 func TestLibrdkafkaOutlivesTheOnlyOwnerFreezingWithoutARebalance(t *testing.T) {
-	r := newRigWithin(t, fewPartitions, patience, func(r *rig) { r.firstNodes = 1 })
+	r := newRigWithin(t, fewPartitions, patience, directly, func(r *rig) { r.firstNodes = 1 })
 	r.must(Librdkafka.Install())
 	owner, consumer := r.cluster.Nodes()[0], r.startConsumer(Librdkafka, nil)
 	r.waitToRead(r.produce(Librdkafka, loadOf("early", eventsPerLoad), nil), consumer)

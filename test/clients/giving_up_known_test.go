@@ -26,6 +26,7 @@ type dropper struct {
 }
 
 func (d *dropper) beforeOneNode(r *rig) {
+	directly(r)
 	proxy := listen(r.T)
 	r.firstNodes, r.nodeFlags = 1, []string{"--advertise", proxy.Addr().String()}
 	go func() {

@@ -10,14 +10,13 @@ import (
 	"time"
 
 	"driftlog/internal/tools/localcluster"
-	"driftlog/test/known"
 )
 
 // Nothing fails here. If one batch of a request were refused, KafkaJS would deal all its events to partitions
 // afresh, and send them under sequences that are already stored.
 func TestAddingANodeCostsKafkaJSNoErrorAndNoDuplicate(t *testing.T) {
 	forEachClient(t, among("kafkajs"), func(t *testing.T, client Client) {
-		r := newRig(t, fewPartitions, func(r *rig) { r.firstNodes = 1 })
+		r := newRig(t, fewPartitions, directly, func(r *rig) { r.firstNodes = 1 })
 		first := r.cluster.Nodes()[0]
 		producer := r.startProducer(client, Settings{"partitioner.ignore.keys": "true"})
 		stopSending := r.keepSending(producer, steadyLoad)
@@ -40,10 +39,12 @@ func TestAddingANodeCostsKafkaJSNoErrorAndNoDuplicate(t *testing.T) {
 }
 
 // After a timeout it asks for no Metadata, and sends the request again on the same connection. No living node hears from it.
-func TestKafkaJSLeavesAFrozenNode(t *testing.T) {
+func TestKafkaJSLeavesAFrozenNode(t *testing.T) { inEachWay(t, testKafkaJSLeavesAFrozenNode) }
+
+func testKafkaJSLeavesAFrozenNode(t *testing.T, way shape) {
 	forEachClient(t, among("kafkajs"), func(t *testing.T, client Client) {
 		const promised = 45 * time.Second
-		r := newRig(t, fewPartitions)
+		r := newRig(t, fewPartitions, way)
 		r.waitForEveryNodeToWork()
 		producer := r.startProducer(client, nil)
 		send := func(key string) (acked func() bool) {
@@ -62,16 +63,20 @@ func TestKafkaJSLeavesAFrozenNode(t *testing.T) {
 			return acked() || time.Since(sentAt) > promised && strings.Contains(producer.log.String(), "timed out")
 		})
 		if !acked() {
-			known.Shows(t, "kafkajs-stays-at-frozen", "no ack after %v", time.Since(sentAt).Round(time.Second))
+			r.shows("kafkajs-stays-at-frozen", "no ack after %v", time.Since(sentAt).Round(time.Second))
 		}
 	})
 }
 
 // It commits after each partition's batch, and reads on only once that is answered.
 func TestAKafkaJSConsumerLeavesAFrozenCoordinator(t *testing.T) {
+	inEachWay(t, testAKafkaJSConsumerLeavesAFrozenCoordinator)
+}
+
+func testAKafkaJSConsumerLeavesAFrozenCoordinator(t *testing.T, way shape) {
 	forEachClient(t, among("kafkajs"), func(t *testing.T, client Client) {
 		const promised = 45 * time.Second
-		r := newRig(t, fewPartitions)
+		r := newRig(t, fewPartitions, way)
 		r.waitForEveryNodeToWork()
 		consumer, gzip := r.startConsumer(client, nil), Settings{"compression.type": "gzip"} // it cannot read franz-go's Snappy
 		r.waitToRead(r.produce(FranzGo, loadOf("early", eventsPerLoad), gzip), consumer)
@@ -81,7 +86,7 @@ func TestAKafkaJSConsumerLeavesAFrozenCoordinator(t *testing.T) {
 		read := func() bool { return len(consumer.all(Event)) >= eventsPerLoad+len(acks) }
 		r.waitFor("the events to be read", func() bool { return read() || time.Since(ackedAt) > promised })
 		if !read() {
-			known.Shows(t, "kafkajs-stays-at-frozen", "it has read %d of %d events", len(consumer.all(Event)), eventsPerLoad+len(acks))
+			r.shows("kafkajs-stays-at-frozen", "it has read %d of %d events", len(consumer.all(Event)), eventsPerLoad+len(acks))
 			r.waitToRead(acks, consumer, r.startConsumer(client, nil)) // the fault must be in that one client
 		}
 	})

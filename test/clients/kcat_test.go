@@ -50,7 +50,7 @@ func (r *rig) wantKcatRoundTrip(load Load, producerArgs ...string) {
 
 func (r *rig) kcat(input string, args ...string) string {
 	r.Helper()
-	return r.run(exec.CommandContext(r.ctx, "kcat", append([]string{"-b", strings.Join(r.brokers, ",")}, args...)...), input)
+	return r.run(exec.CommandContext(r.ctx, "kcat", append([]string{"-b", strings.Join(r.seeds(), ",")}, args...)...), input)
 }
 
 // run returns what a command printed, and fails the test unless it exits with 0.

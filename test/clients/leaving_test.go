@@ -20,7 +20,7 @@ const (
 	franzMetadataMinAge = 5 * time.Second
 )
 
-// With -v this prints the figures in docs/failover.md. A frozen node never wakes.
+// With -v this prints how long each client waited. A frozen node never wakes.
 func TestStockClientsLeaveAFailedNodeBeforeTheyTimeOut(t *testing.T) {
 	t.Parallel()
 	for name, strike := range map[string]func(*rig, *localcluster.Node){

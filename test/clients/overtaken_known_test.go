@@ -7,15 +7,17 @@ import (
 	"os/exec"
 	"strings"
 	"testing"
-
-	"driftlog/test/known"
 )
 
 func TestJavaSkipsNothingThoughItHearsOfANewLeaderInTheMiddleOfAPoll(t *testing.T) {
-	r := newRig(t, 2, func(r *rig) { r.firstNodes = 1 })
+	inEachWay(t, pollThroughARestart)
+}
+
+func pollThroughARestart(t *testing.T, way shape) {
+	r := newRig(t, 2, way, func(r *rig) { r.firstNodes = 1 })
 	folder, err := Java.Folder()
 	r.must(err)
-	words := append(jvm(folder, "drivers/java/Overtaken.java"), r.brokers[0], r.name)
+	words := append(jvm(folder, "drivers/java/Overtaken.java"), r.seeds()[0], r.name)
 	command := exec.CommandContext(r.ctx, words[0], words[1:]...)
 	var log strings.Builder
 	command.Stderr = &log
@@ -39,7 +41,7 @@ func TestJavaSkipsNothingThoughItHearsOfANewLeaderInTheMiddleOfAPoll(t *testing.
 	case err != nil:
 		t.Fatalf("%v: %s", err, &log)
 	case strings.HasSuffix(last, " [Cannot set a new position without a valid current position]"):
-		known.Shows(t, "java-poll-overtaken", "of 16 events it read %s", last)
+		r.shows("java-poll-overtaken", "of 16 events it read %s", last)
 	case last != "16 []":
 		t.Errorf("of 16 events it read %s", last)
 	}

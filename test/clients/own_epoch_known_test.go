@@ -26,7 +26,7 @@ func TestLibrdkafkaSendsNoRequestThatCanDeadlockItForALeaderEpochOfItsOwn(t *tes
 	folder, err := Librdkafka.Folder()
 	r.must(err)
 	r.produce(Librdkafka, loadOf("only", 1), nil)
-	log, err := exec.CommandContext(r.ctx, filepath.Join(folder, "bin", "python"), "-c", seekWithAnEpoch, r.brokers[0], r.name).CombinedOutput()
+	log, err := exec.CommandContext(r.ctx, filepath.Join(folder, "bin", "python"), "-c", seekWithAnEpoch, r.seeds()[0], r.name).CombinedOutput()
 	if err != nil || !strings.Contains(string(log), "Sent FetchRequest") {
 		t.Fatalf("%v: %s", err, log)
 	}

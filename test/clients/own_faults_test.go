@@ -83,7 +83,7 @@ func storedByKafkaJS(t *testing.T, settings Settings, events int) (stored int) {
 	return stored
 }
 
-// Allowed for by the fault run's second front door, which leads to no node that is silent. Two such
+// Allowed for by the fault run's second seed, which leads to no node that is silent. Two such
 // waits outlast a 45 s session, and the client is in touch with no node that could end them.
 func TestAStockJavaConsumerWaitsOverHalfItsSessionForASilentSeed(t *testing.T) {
 	t.Parallel()

@@ -48,7 +48,7 @@ func TestARollingRestartCostsLibrdkafkaWithoutIdempotenceNoErrorAndNoDuplicate(t
 // What it had sent to the frozen node is in doubt, and it says so. It must not be made to take anything for unsent.
 func TestLibrdkafkaWithoutRetriesStoresNothingTwiceWhenItLeavesAFrozenNode(t *testing.T) {
 	inEachShape(t, func(t *testing.T, s shape) {
-		r := newRig(t, 64, s)
+		r := newRig(t, 64, s, directly)
 		r.must(Librdkafka.Install())
 		r.waitForEveryNodeToWork()
 		victim := r.someMember()

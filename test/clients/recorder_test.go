@@ -49,7 +49,7 @@ func (l *sharedLog) String() string {
 func (r *rig) startDriver(role string, settings Settings, start func(Config) (*Driver, error)) *recorder {
 	rec := &recorder{name: fmt.Sprintf("%s %d", role, len(r.drivers)+1)}
 	var err error
-	rec.Driver, err = start(Config{Brokers: r.brokers, Topic: r.name, Settings: settings, OnReport: rec.add, Log: &rec.log})
+	rec.Driver, err = start(Config{Brokers: r.seeds(), Topic: r.name, Settings: settings, OnReport: rec.add, Log: &rec.log})
 	r.must(err)
 	r.drivers = append(r.drivers, rec)
 	r.Cleanup(func() {

@@ -83,23 +83,7 @@ func startMortalBrokers(life context.Context, t *testing.T, firstID int32) (serv
 		if life.Err() != nil {
 			return nil
 		}
-		switch request.(type) {
-		case *kmsg.ApiVersionsRequest:
-			versions := &kmsg.ApiVersionsResponse{}
-			for key, newest := range map[kmsg.Key]int16{kmsg.Produce: 7, kmsg.Fetch: 10, kmsg.ListOffsets: 3, kmsg.Metadata: 6, kmsg.FindCoordinator: 2} {
-				versions.ApiKeys = append(versions.ApiKeys, kmsg.ApiVersionsResponseApiKey{ApiKey: key.Int16(), MaxVersion: newest})
-			}
-			return versions
-		case *kmsg.MetadataRequest:
-			partitions := []kmsg.MetadataResponseTopicPartition{{Leader: firstID, Replicas: []int32{firstID}, ISR: []int32{firstID}}}
-			return &kmsg.MetadataResponse{Brokers: brokers, Topics: []kmsg.MetadataResponseTopic{{Topic: new("payments"), Partitions: partitions}}}
-		case *kmsg.FindCoordinatorRequest:
-			return &kmsg.FindCoordinatorResponse{NodeID: firstID, Host: brokers[0].Host, Port: brokers[0].Port}
-		case *kmsg.ListOffsetsRequest:
-			return &kmsg.ListOffsetsResponse{Topics: []kmsg.ListOffsetsResponseTopic{{Topic: "payments", Partitions: make([]kmsg.ListOffsetsResponseTopicPartition, 1)}}}
-		}
-		time.Sleep(pollInterval)
-		return request.ResponseKind()
+		return answerAsMortal(request, brokers)
 	}
 	serve = func(conn net.Conn) {
 		context.AfterFunc(life, func() { conn.Close() })
@@ -113,4 +97,26 @@ func startMortalBrokers(life context.Context, t *testing.T, firstID int32) (serv
 		}()
 	}
 	return serve
+}
+
+// answerAsMortal has the first broker lead and coordinate.
+func answerAsMortal(request kmsg.Request, brokers []kmsg.MetadataResponseBroker) kmsg.Response {
+	firstID := brokers[0].NodeID
+	switch request.(type) {
+	case *kmsg.ApiVersionsRequest:
+		versions := &kmsg.ApiVersionsResponse{}
+		for key, newest := range map[kmsg.Key]int16{kmsg.Produce: 7, kmsg.Fetch: 10, kmsg.ListOffsets: 3, kmsg.Metadata: 6, kmsg.FindCoordinator: 2} {
+			versions.ApiKeys = append(versions.ApiKeys, kmsg.ApiVersionsResponseApiKey{ApiKey: key.Int16(), MaxVersion: newest})
+		}
+		return versions
+	case *kmsg.MetadataRequest:
+		partitions := []kmsg.MetadataResponseTopicPartition{{Leader: firstID, Replicas: []int32{firstID}, ISR: []int32{firstID}}}
+		return &kmsg.MetadataResponse{Brokers: brokers, Topics: []kmsg.MetadataResponseTopic{{Topic: new("payments"), Partitions: partitions}}}
+	case *kmsg.FindCoordinatorRequest:
+		return &kmsg.FindCoordinatorResponse{NodeID: firstID, Host: brokers[0].Host, Port: brokers[0].Port}
+	case *kmsg.ListOffsetsRequest:
+		return &kmsg.ListOffsetsResponse{Topics: []kmsg.ListOffsetsResponseTopic{{Topic: "payments", Partitions: make([]kmsg.ListOffsetsResponseTopicPartition, 1)}}}
+	}
+	time.Sleep(pollInterval)
+	return request.ResponseKind()
 }

@@ -75,6 +75,7 @@ type slowListOffsets struct {
 }
 
 func (s *slowListOffsets) beforeOneNode(r *rig) {
+	directly(r)
 	proxy := listen(r.T)
 	r.firstNodes, r.nodeFlags = 1, []string{"--advertise", proxy.Addr().String()}
 	go func() {

@@ -27,6 +27,9 @@ import (
 
 var (
 	otherBrokers = flag.String("brokers", "", "test the tests: run them against these brokers, such as Apache Kafka's")
+	allByDoor    = flag.Bool("door", false, "send every client and tool through a door; tests of how nodes steer direct clients then fail")
+	allCompress  = flag.String("compression", "", "give every test's topic this compression.type; tests of producers' own codecs then fail")
+	allByTwo     = flag.Bool("two-doors", false, "like -door, but through two doors behind one name, which nodes see at two addresses")
 	otherBuild   = flag.String("driftlog", "", "test the tests: run them against this binary, such as one from before a fix")
 )
 
@@ -69,9 +72,12 @@ type rig struct {
 	name       string
 	partitions int
 	drivers    []*recorder
+	codec      string // the topic's compression.type, if it has one
 	firstNodes int
 	nodeFlags  []string
 	storeURL   string    // if the cluster is not a new one
+	door       bool      // which drivers and tools go through, but not the admin client
+	twoDoors   bool      // stand behind that door's address
 	security   []kgo.Opt // for the admin client
 }
 
@@ -86,7 +92,7 @@ func newRigWithin(t *testing.T, partitions int, limit time.Duration, options ...
 	t.Parallel()
 	ctx, cancel := context.WithTimeout(t.Context(), limit)
 	t.Cleanup(cancel)
-	r := &rig{T: t, ctx: ctx, partitions: partitions, firstNodes: nodes, name: fmt.Sprintf("payments-%d-%d", os.Getpid(), rigCount.Add(1))}
+	r := &rig{T: t, ctx: ctx, partitions: partitions, firstNodes: nodes, door: *allByDoor || *allByTwo, twoDoors: *allByTwo, codec: *allCompress, name: fmt.Sprintf("payments-%d-%d", os.Getpid(), rigCount.Add(1))}
 	for _, option := range options {
 		option(r)
 	}
@@ -97,7 +103,11 @@ func newRigWithin(t *testing.T, partitions int, limit time.Duration, options ...
 		}
 	}
 	r.admin = kadm.NewClient(r.connect(kgo.MetadataMinAge(pollInterval)))
-	_, err := r.admin.CreateTopic(ctx, int32(partitions), -1, nil, r.name)
+	settings := map[string]*string{}
+	if r.codec != "" {
+		settings["compression.type"] = &r.codec
+	}
+	_, err := r.admin.CreateTopic(ctx, int32(partitions), -1, settings, r.name)
 	r.must(err)
 	r.waitFor("every partition to have a leader", func() bool {
 		ends, err := r.admin.ListEndOffsets(ctx, r.name)
@@ -116,7 +126,7 @@ func newRigWithin(t *testing.T, partitions int, limit time.Duration, options ...
 func (r *rig) startCluster() {
 	var err error
 	r.cluster, err = localcluster.Start(r.ctx, localcluster.Config{
-		Binary: cmp.Or(*otherBuild, driftlog), Dir: r.TempDir(), Nodes: r.firstNodes, InMemory: true, Node: localcluster.Options{Flags: r.nodeFlags},
+		Binary: cmp.Or(*otherBuild, driftlog), Dir: r.TempDir(), Nodes: r.firstNodes, InMemory: true, Door: r.door, Node: localcluster.Options{Flags: r.nodeFlags},
 		Latency: localstore.Span{Min: 30 * time.Millisecond, Max: 150 * time.Millisecond}, StoreURL: r.storeURL,
 	})
 	r.must(err)
@@ -128,7 +138,13 @@ func (r *rig) startCluster() {
 		for _, node := range r.cluster.Nodes() {
 			r.logIfFailed(node.Name, node.LogTail())
 		}
+		for _, door := range r.cluster.Doors() {
+			r.logIfFailed(door.Name, door.LogTail())
+		}
 	})
+	if r.twoDoors {
+		DoubleDoor(r.T, r.cluster)
+	}
 }
 
 func (r *rig) connect(options ...kgo.Opt) *kgo.Client {

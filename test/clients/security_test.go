@@ -25,7 +25,7 @@ type secureRig struct {
 	toolConfig string
 }
 
-func newSecureRig(t *testing.T) *secureRig {
+func newSecureRig(t *testing.T, moreFlags ...string) *secureRig {
 	s := &secureRig{}
 	newRigWithin(t, 4, patience, func(r *rig) {
 		var err error
@@ -38,6 +38,7 @@ func newSecureRig(t *testing.T) *secureRig {
 			"--tls-cert", node.File, "--tls-key", node.File, "--tls-client-ca", s.ca.File,
 			"--sasl", "scram-sha-256,scram-sha-512,plain", "--super-users", "CN=ops",
 		}
+		r.nodeFlags = append(r.nodeFlags, moreFlags...)
 		var properties strings.Builder
 		for name, value := range s.byCertificate(Java, ops) {
 			fmt.Fprintf(&properties, "%s=%s\n", name, value)

@@ -40,7 +40,7 @@ type role func(*rig) *localcluster.Node
 func inEachRole(t *testing.T, test func(*testing.T, shape, role)) {
 	t.Parallel()
 	t.Run("owner", func(t *testing.T) { test(t, oneCrew, (*rig).coordinator) })
-	t.Run("member", func(t *testing.T) { test(t, oneCrew, (*rig).busiestMember) })
+	t.Run("member", func(t *testing.T) { test(t, merging, (*rig).busiestMember) })
 	t.Run("lanes", func(t *testing.T) { test(t, aLaneEach, (*rig).coordinator) })
 }
 

@@ -36,7 +36,7 @@ func TestTopicCommand(t *testing.T) {
 }
 
 func TestToolsSeeTheLeaderAsTheFirstOfTwoReplicas(t *testing.T) {
-	r := newRig(t, fewPartitions)
+	r := newRig(t, fewPartitions, directly)
 	for pattern, described := range map[string]string{
 		`Leader: (\d+)\s+Replicas: (\d+),\d+\s+Isr: \d+,\d+\s`: r.tool("TopicCommand", "--describe", "--topic", r.name),
 		`leader (\d+), replicas: (\d+),\d+, isrs: \d+,\d+\s`:   r.kcat("", "-L", "-t", r.name),
@@ -139,7 +139,7 @@ func (r *rig) tool(class string, args ...string) string {
 
 func (r *rig) toolWithInput(input, class string, args ...string) string {
 	r.Helper()
-	cmd, err := KafkaTool(r.ctx, class, append(args, "--bootstrap-server", strings.Join(r.brokers, ","))...)
+	cmd, err := KafkaTool(r.ctx, class, append(args, "--bootstrap-server", strings.Join(r.seeds(), ","))...)
 	r.must(err)
 	return r.run(cmd, input)
 }

@@ -23,7 +23,7 @@ func TestABusyLibrdkafkaProducerGetsAWideMapAndLeavesAFrozenNodeWithIt(t *testin
 
 func testWideMap(t *testing.T, s shape, role role) {
 	const eventsPerSecond, librdkafkaTimeout = 500, time.Minute
-	r := newRig(t, manyPartitions, s)
+	r := newRig(t, manyPartitions, s, directly)
 	r.must(Librdkafka.Install())
 	r.waitForEveryNodeToWork()
 	victim, producer := role(r), r.startProducer(Librdkafka, Settings{"debug": "broker"})

@@ -28,9 +28,18 @@ type listed struct {
 }
 
 func main() {
-	out, err := exec.Command("go", "list", "-deps", "-export", "-json", "./internal/node").Output()
+	counts, err := count(os.Stdout)
 	if err != nil {
 		log.Fatal(err)
+	}
+	fmt.Printf("%d named durations: %d chosen, and %d derived\n", counts["chosen"]+counts["derived"], counts["chosen"], counts["derived"])
+}
+
+// count prints each duration, and returns how many there are of each kind.
+func count(to io.Writer) (map[string]int, error) {
+	out, err := exec.Command("go", "list", "-deps", "-export", "-json", "driftlog/internal/node").Output()
+	if err != nil {
+		return nil, err
 	}
 	exports, files := map[string]string{}, token.NewFileSet()
 	config := types.Config{Importer: importer.ForCompiler(files, "gc", func(path string) (io.ReadCloser, error) { return os.Open(exports[path]) })}
@@ -38,19 +47,19 @@ func main() {
 	for decoder := json.NewDecoder(strings.NewReader(string(out))); decoder.More(); {
 		var pkg listed
 		if err := decoder.Decode(&pkg); err != nil {
-			log.Fatal(err)
+			return nil, err
 		}
 		if exports[pkg.ImportPath] = pkg.Export; !strings.HasPrefix(pkg.ImportPath, "driftlog/") {
 			continue
 		}
-		if err := list(pkg, files, &config, counts); err != nil {
-			log.Fatal(err)
+		if err := list(to, pkg, files, &config, counts); err != nil {
+			return nil, err
 		}
 	}
-	fmt.Printf("%d named durations: %d chosen, and %d derived\n", counts["chosen"]+counts["derived"], counts["chosen"], counts["derived"])
+	return counts, nil
 }
 
-func list(pkg listed, files *token.FileSet, config *types.Config, counts map[string]int) error {
+func list(to io.Writer, pkg listed, files *token.FileSet, config *types.Config, counts map[string]int) error {
 	var parsed []*ast.File
 	for _, name := range pkg.GoFiles {
 		file, err := parser.ParseFile(files, filepath.Join(pkg.Dir, name), nil, parser.SkipObjectResolution)
@@ -70,7 +79,7 @@ func list(pkg listed, files *token.FileSet, config *types.Config, counts map[str
 				if object := info.Defs[spec.Names[i]]; isDuration(object) {
 					kind := kindOf(spec.Values[i], info)
 					counts[kind]++
-					fmt.Printf("%s\t%s.%s\t%s\n", kind, object.Pkg().Name(), object.Name(), types.ExprString(spec.Values[i]))
+					fmt.Fprintf(to, "%s\t%s.%s\t%s\n", kind, object.Pkg().Name(), object.Name(), types.ExprString(spec.Values[i]))
 				}
 			}
 		}

@@ -120,11 +120,12 @@ func TestEventsAreSoughtAndHostileOnesShownAsTextInABrowser(t *testing.T) {
 		events = append(events, &kgo.Record{Value: fmt.Append(nil, "payment ", i), Timestamp: noon.Add(time.Duration(i) * time.Minute)})
 	}
 	events[56].Value, events[57].Value, events[58].Value = make([]byte, 100_000), []byte("pay \u202e001"), []byte{0xff, 0}
+	events[12].Key, events[40].Key, events[40].Headers = []byte("card-2"), []byte("card-2"), []kgo.RecordHeader{{Key: "till", Value: []byte("7")}}
 	events[59].Key, events[59].Value, events[59].Headers = []byte(hostile), []byte(hostile), []kgo.RecordHeader{{Key: hostile}}
 	must(t, payments.producer(d.brokers()).ProduceSync(ctx, events...).FirstErr())
 	commitAll(ctx, t, admin(t, d.brokers()), hostile, payments, 1)
 
-	page := openTab(ctx, t, d.printed(`(http://\S+)`)[0])
+	page := openTab(ctx, t, d.printed(`(?m)(http://[0-9.:]+)$`)[0])
 	page.click("#topics .link")
 	page.comesTo(`text("#events tr:last-child summary").startsWith("<img src=x") && text("#groups td").startsWith("<img src=x")`)
 	page.comesTo(`!$("main img, main script") && document.title == "Driftlog" && $("#demo").hidden`)
@@ -140,4 +141,24 @@ func TestEventsAreSoughtAndHostileOnesShownAsTextInABrowser(t *testing.T) {
 	page.fillIn("time", "2027-01-31T12:19:30")
 	page.click("#seek .primary")
 	page.comesTo(`text("#events summary") == "payment 20"`)
+	page.fillIn("key", "card-2")
+	page.click("#search .primary")
+	page.comesTo(`text("#range") == "Found 2 in all 1 partitions." && text("#events summary") == "payment 12"`)
+	page.fillIn("header", "till=7")
+	page.click("#search .primary")
+	page.comesTo(`text("#range") == "Found 1 in all 1 partitions." && text("#events summary") == "payment 40"`)
+	page.screenshot("search")
+
+	page.fillIn("match", "onerror")
+	visitor := connect(t, d.brokers(), kgo.ClientID(hostile), kgo.ConsumeTopics(payments.name))
+	must(t, visitor.PollFetches(ctx).Err())
+	page.click("#find-clients .primary")
+	page.comesTo(`text("#clients").includes("<img src=x") && text("#clients").includes("kgo") && !$("main img")`)
+	page.screenshot("clients")
+
+	_, err := admin(t, d.brokers()).DeleteGroup(ctx, hostile)
+	must(t, err)
+	page.click("#audit-newest")
+	page.comesTo(`text("#audit-records summary").startsWith("group.delete <img src=x") && !$("main img, main script")`)
+	page.screenshot("audit")
 }

@@ -121,7 +121,7 @@ func TestTheConsoleShowsOnlyWhatACLsAllow(t *testing.T) {
 
 func TestEveryMetricInTheDashboardAndAlertsExists(t *testing.T) {
 	ctx := begin(t)
-	cluster := startCluster(ctx, t, localcluster.Config{Nodes: 2, InMemory: true})
+	cluster := startCluster(ctx, t, localcluster.Config{Nodes: 2, Door: true, InMemory: true})
 	payments := createTopic(ctx, t, cluster.Brokers(), "payments", 4)
 	payments.produce(ctx, cluster.Brokers(), 40)
 	commitAll(ctx, t, admin(t, cluster.Brokers()), "ledger", payments, 3)
@@ -135,7 +135,7 @@ func TestEveryMetricInTheDashboardAndAlertsExists(t *testing.T) {
 		wanted = append(wanted, regexp.MustCompile(`\b(driftlog|process|go)_\w+`).FindAllString(string(text), -1)...)
 	}
 	eventually(ctx, t, func() error {
-		var scraped string
+		scraped, _ := get(ctx, "http://"+cluster.Doors()[0].HTTPAddr+"/metrics")
 		for _, n := range cluster.Nodes() {
 			body, _ := get(ctx, "http://"+n.HTTPAddr+"/metrics")
 			scraped += body

@@ -10,6 +10,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"os"
 	"os/exec"
 	"regexp"
@@ -17,9 +18,11 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/twmb/franz-go/pkg/kgo"
 	"go.yaml.in/yaml/v3"
 
 	"driftlog/internal/auth/localca"
+	"driftlog/internal/door"
 	"driftlog/internal/tools/localcluster"
 )
 
@@ -35,57 +38,105 @@ func inDeployDir(ctx context.Context, t *testing.T, program string, args ...stri
 	return said
 }
 
-// wantReadyNode runs a container's arguments as a process, on free loopback ports in place of its own.
-func wantReadyNode(ctx context.Context, t *testing.T, cluster *localcluster.Cluster, args []string, env ...string) {
+// wantReadyNodeAndDoor runs two containers' arguments as processes, on free loopback ports in place of their own.
+func wantReadyNodeAndDoor(ctx context.Context, t *testing.T, cluster *localcluster.Cluster, nodeArgs, doorArgs []string, env ...string) {
 	t.Helper()
 	node, err := cluster.NewNode()
 	must(t, err)
 	port := func(address string) string { return address[strings.LastIndex(address, ":"):] }
-	ports := strings.NewReplacer("$(POD_IP)", "127.0.0.1", "=:9092", "="+node.KafkaAddr, "=:9093", "="+node.PeerAddr, "=:8080", "="+node.HTTPAddr,
-		":9092", port(node.KafkaAddr), ":9093", port(node.PeerAddr))
-	for _, arg := range args[1:] {
+	ports := strings.NewReplacer("$(POD_IP)", "127.0.0.1", "=:9092", "="+node.KafkaAddr, "=:9093", "="+node.PeerAddr, "=:9095", "="+node.DoorAddr,
+		"=:8080", "="+node.HTTPAddr, ":9092", port(node.KafkaAddr), ":9093", port(node.PeerAddr), ":9095", port(node.DoorAddr))
+	for _, arg := range nodeArgs[1:] {
 		node.Flags = append(node.Flags, ports.Replace(arg))
 	}
 	node.Env = env
 	must(t, node.Restart(ctx))
+	if !slices.Contains(nodeArgs, "--door-listen=:9095") || doorArgs[0] != "door" {
+		t.Fatalf("the node has %q, and the door %q", nodeArgs, doorArgs)
+	}
+
+	door, err := cluster.NewDoor(0)
+	must(t, err)
+	ports = strings.NewReplacer("=:9092", "="+door.KafkaAddr, "=:8080", "="+door.HTTPAddr)
+	for _, arg := range doorArgs[1:] {
+		if !seedsOfADeployment.MatchString(arg) { // whose names exist only there
+			door.Flags = append(door.Flags, ports.Replace(arg))
+		}
+	}
+	if len(door.Flags) != len(doorArgs)-2 {
+		t.Fatalf("the door's %q do not lead to the nodes", doorArgs)
+	}
+	must(t, door.Restart(ctx))
 }
 
-func TestDeploymentByHelmStartsANode(t *testing.T) {
+var seedsOfADeployment = regexp.MustCompile(`^--nodes=(log-nodes\.\w+\.svc:9095|node-1:9095,node-2:9095,node-3:9095)$`)
+
+func TestDeploymentByHelmStartsANodeAndADoor(t *testing.T) {
 	ctx, helm := begin(t), cmp.Or(os.Getenv("HELM"), "helm")
 	ca, err := localca.New(t.TempDir())
 	must(t, err)
 	issued, err := ca.Issue("node")
 	must(t, err)
-	secret := strings.NewReplacer("/tls/tls.crt", issued.File, "/tls/tls.key", issued.File, "/tls/ca.crt", ca.File)
+	secret := strings.NewReplacer("/tls/tls.crt", issued.File, "/tls/tls.key", issued.File, "/tls/ca.crt", ca.File, "/oidc/ca.crt", ca.File)
+	issuer := startProvider(t, ca).Issuer
+	tokens := ",oidc.issuer=" + issuer + ",oidc.keys=" + issuer + "/keys,oidc.audiences={a,b},oidc.userClaim=azp,oidc.caSecret=c"
 
 	said, err := exec.CommandContext(ctx, helm, "template", "log", repository+"/deploy/helm/driftlog", "--set=image=driftlog,store=s3://b/p").CombinedOutput()
 	if err == nil || !bytes.Contains(said, []byte("allowOpen")) {
 		t.Errorf("with no word on security, the chart gives %v: %s", err, said)
 	}
 	for more, wantKinds := range map[string]string{
-		",allowOpen=true": "Deployment HorizontalPodAutoscaler PodDisruptionBudget Service ServiceAccount",
-		",autoscaling.enabled=false,credentialsSecret=s,tls.secret=s,tls.clientCA=true,sasl={plain,scram-sha-512},superUsers={a,b}": "Deployment PodDisruptionBudget Service ServiceAccount",
+		",allowOpen=true": "Deployment Deployment HorizontalPodAutoscaler PodDisruptionBudget PodDisruptionBudget Service Service Service ServiceAccount",
+		tokens + ",autoscaling.enabled=false,credentialsSecret=s,tls.secret=s,tls.clientCA=true,sasl={plain,scram-sha-512,oauthbearer},superUsers={a,b},doors.host=kafka.example,doors.trusted={127.0.0.0/8}": "Deployment Deployment PodDisruptionBudget PodDisruptionBudget Service Service Service ServiceAccount",
 	} {
 		// Each has a bucket of its own, since an open node refuses to join a secured cluster.
-		cluster := startCluster(ctx, t, localcluster.Config{InMemory: true})
+		cluster := startCluster(ctx, t, localcluster.Config{Door: true, InMemory: true})
 		values := "--set=image=driftlog,store=" + cluster.StoreURL + ",s3Endpoint=" + cluster.StoreEndpoint + more
 		inDeployDir(ctx, t, helm, "lint", "--strict", "helm/driftlog", values)
 		kinds, args := readManifests(t, inDeployDir(ctx, t, helm, "template", "log", "helm/driftlog", values))
 		if got := strings.Join(kinds, " "); got != wantKinds {
 			t.Errorf("the chart makes %s", got)
 		}
-		for i := range args {
-			args[i] = secret.Replace(args[i])
+		for i, arg := range args["node"] {
+			args["node"][i] = secret.Replace(arg)
 		}
-		wantReadyNode(ctx, t, cluster, args)
+		wantReadyNodeAndDoor(ctx, t, cluster, args["node"], args["door"])
+	}
+	kinds, _ := readManifests(t, inDeployDir(ctx, t, helm, "template", "log", "helm/driftlog", "--set=image=driftlog,store=s3://b/p,allowOpen=true,doors.replicas=0"))
+	if got := strings.Join(kinds, " "); got != "Deployment HorizontalPodAutoscaler PodDisruptionBudget Service ServiceAccount" {
+		t.Errorf("without doors the chart makes %s", got)
 	}
 }
 
-func readManifests(t *testing.T, text []byte) (kinds, nodeArgs []string) {
+func TestDeploymentChartHasEachCloudsSettings(t *testing.T) {
+	ctx, helm := begin(t), cmp.Or(os.Getenv("HELM"), "helm")
+	for values, wanted := range map[string][]string{
+		"store=s3://b/p,s3KmsKey=alias/log": {"--s3-kms-key=alias/log"},
+		"store=azblob://c/p,azure.storageAccount=payments,azure.clientId=42": {
+			`AZURE_STORAGE_ACCOUNT, value: "payments"`, `AZURE_CLIENT_ID, value: "42"`, `azure.workload.identity/use: "true"`,
+		},
+		"store=gs://b/p,storeEndpoint=https://private.example,google.keySecret=g,tls.secret=s": {
+			"--store-endpoint=https://private.example", "value: /google/key.json", "mountPath: /google,", `secretName: "g"`, "mountPath: /tls,", `secretName: "s"`,
+		},
+	} {
+		text := inDeployDir(ctx, t, helm, "template", "log", "helm/driftlog", "--set=image=driftlog,allowOpen=true,"+values)
+		readManifests(t, text)
+		for _, want := range wanted {
+			if !bytes.Contains(text, []byte(want)) {
+				t.Errorf("with %s the chart lacks %s", values, want)
+			}
+		}
+	}
+}
+
+// readManifests returns containers' arguments by their commands.
+func readManifests(t *testing.T, text []byte) (kinds []string, args map[string][]string) {
+	args = map[string][]string{}
 	for decoder := yaml.NewDecoder(bytes.NewReader(text)); ; {
 		var manifest struct {
 			Kind string
 			Spec struct {
+				Ports    []struct{ Port int }
 				Template struct {
 					Spec struct{ Containers []struct{ Args []string } }
 				}
@@ -93,19 +144,26 @@ func readManifests(t *testing.T, text []byte) (kinds, nodeArgs []string) {
 		}
 		err := decoder.Decode(&manifest)
 		if errors.Is(err, io.EOF) {
-			return slices.Sorted(slices.Values(kinds)), nodeArgs
+			return slices.Sorted(slices.Values(kinds)), args
 		}
 		must(t, err)
 		if kinds = append(kinds, manifest.Kind); manifest.Kind == "Deployment" {
-			nodeArgs = manifest.Spec.Template.Spec.Containers[0].Args
+			container := manifest.Spec.Template.Spec.Containers[0]
+			args[container.Args[0]] = container.Args
+		}
+		if ports := manifest.Spec.Ports; len(ports) > 2 && (len(ports) != door.Ports || ports[door.Ports-1].Port != 9092+door.Ports-1) {
+			t.Errorf("the doors' Service has the ports %v", ports)
 		}
 	}
 }
 
-func TestDeploymentByComposeStartsANode(t *testing.T) {
+func TestDeploymentByComposeStartsANodeAndADoor(t *testing.T) {
 	ctx := begin(t)
 	var project struct {
-		Services map[string]struct{ Environment map[string]string }
+		Services map[string]struct {
+			Environment map[string]string
+			Command     []string
+		}
 	}
 	must(t, yaml.Unmarshal(inDeployDir(ctx, t, "docker-compose", "--file", "compose.yaml", "config"), &project))
 	var env, command []string
@@ -115,7 +173,43 @@ func TestDeploymentByComposeStartsANode(t *testing.T) {
 	dockerfile, err := os.ReadFile(repository + "/deploy/Dockerfile")
 	must(t, err)
 	must(t, json.Unmarshal(regexp.MustCompile(`(?m)^CMD (.*)`).FindSubmatch(dockerfile)[1], &command))
-	wantReadyNode(ctx, t, startCluster(ctx, t, localcluster.Config{InMemory: true}), command, env...)
+	for _, name := range []string{"door", "kafka"} {
+		wantReadyNodeAndDoor(ctx, t, startCluster(ctx, t, localcluster.Config{Door: true, InMemory: true}), command, project.Services[name].Command, env...)
+	}
+}
+
+// Only the file's addresses are changed. Its nodes all have the same ports, so each gets a loopback address of its own.
+func TestDeploymentWithHAProxyAsADoorOutlivesItsNodes(t *testing.T) {
+	ctx, network := begin(t), fmt.Sprintf("127.%d.%d.", 100+rand.IntN(100), rand.IntN(256))
+	cluster := startCluster(ctx, t, localcluster.Config{InMemory: true})
+	for i := range 3 {
+		node, err := cluster.NewNode()
+		must(t, err)
+		host := fmt.Sprint(network, 11+i)
+		node.Flags, node.HTTPAddr = []string{"--door-listen", host + ":9095", "--http", host + ":8080"}, host+":8080"
+		must(t, node.Start())
+	}
+	for _, node := range cluster.Nodes() {
+		eventually(ctx, t, func() error { _, err := get(ctx, "http://"+node.HTTPAddr+"/doorz"); return err })
+	}
+	config, err := os.ReadFile(repository + "/deploy/haproxy.cfg")
+	must(t, err)
+	file := t.TempDir() + "/haproxy.cfg"
+	must(t, os.WriteFile(file, bytes.ReplaceAll(config, []byte("192.0.2."), []byte(network)), 0o644))
+	haproxy := exec.CommandContext(t.Context(), "haproxy", "-db", "-f", file)
+	haproxy.Stdout, haproxy.Stderr = t.Output(), t.Output()
+	must(t, haproxy.Start())
+	t.Cleanup(func() { haproxy.Wait() })
+	seeds := []string{network + "1:9092"}
+	eventually(ctx, t, func() error { return connect(t, seeds).Ping(ctx) })
+
+	f := startFlow(ctx, t, seeds, kgo.AlwaysRetryEOF())
+	cluster.Nodes()[0].Pause()
+	f.goesOn()
+	cluster.Nodes()[0].Kill()
+	must(t, cluster.Nodes()[1].Terminate())
+	f.goesOn()
+	f.finish()
 }
 
 func TestDeploymentsAlertsAreValidAndFire(t *testing.T) {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"net/netip"
 	"os"
 	"os/exec"
 	"regexp"
@@ -13,6 +14,8 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+
+	"driftlog/internal/tools/localcluster"
 )
 
 // A dev is a running "driftlog dev", as seen from its terminal.
@@ -100,15 +103,17 @@ func TestWhatDevSuggestsWorksAndADeadNodeComesBack(t *testing.T) {
 			t.Fatalf("%s: %v\n%s", command, err, said)
 		}
 	}
-	pid, err := strconv.Atoi(d.printed(`node-1 +pid (\d+)`)[0])
-	must(t, err)
-	must(t, syscall.Kill(pid, syscall.SIGKILL))
-	d.readUntil("node-1 ended")
+	for _, name := range []string{"node-1", "door-1"} {
+		pid, err := strconv.Atoi(d.printed(name + ` +pid (\d+)`)[0])
+		must(t, err)
+		must(t, syscall.Kill(pid, syscall.SIGKILL))
+		d.readUntil(name + " ended")
 
-	consumer := connect(t, d.brokers()) // its only seed is the node that was killed
-	consumer.AddConsumeTopics("payments")
-	if events := receive(ctx, t, consumer); string(events[0].Value) != "hello" {
-		t.Fatalf("read %q", events[0].Value)
+		consumer := connect(t, d.printed(name+` +pid \d+ +(\S+)`)) // its only seed is the process that was killed
+		consumer.AddConsumeTopics("payments")
+		if events := receive(ctx, t, consumer); string(events[0].Value) != "hello" {
+			t.Fatalf("read %q", events[0].Value)
+		}
 	}
 	d.interrupt()
 }
@@ -120,6 +125,20 @@ func TestDevSaysWhatToDoAboutAPortInUse(t *testing.T) {
 	defer squatter.Close()
 	port := fmt.Sprint(squatter.Addr().(*net.TCPAddr).Port)
 	wantOneLineAndExit1(t, exec.CommandContext(ctx, binary, "dev", "--port", port, "--dir", t.TempDir()), "--port")
+}
+
+func TestDevDoesWithoutADoorIfOneOfItsPortsIsTaken(t *testing.T) {
+	ctx := begin(t)
+	unused, err := startCluster(ctx, t, localcluster.Config{InMemory: true}).NewDoor(0)
+	must(t, err)
+	port := netip.MustParseAddrPort(unused.KafkaAddr).Port()
+	squatter, err := net.Listen("tcp", fmt.Sprint("127.0.0.1:", port+108))
+	must(t, err)
+	defer squatter.Close()
+	d := startDev(ctx, t, t.TempDir(), "--port", fmt.Sprint(port))
+	d.printed(`(Clients will connect to the nodes).*` + squatter.Addr().String())
+	createTopic(ctx, t, []string{unused.KafkaAddr}, "payments", 2).produce(ctx, []string{unused.KafkaAddr}, 2)
+	d.interrupt()
 }
 
 func TestTheDemoLosesNothingWhenANodeIsKilled(t *testing.T) {

@@ -33,10 +33,15 @@ const (
 var presentFixture = fmt.Sprintf("testdata/format-%d.zip", format.Newest)
 
 func fixtureEvents(v format.Version) int64 {
-	if v == format.Oldest {
+	switch v {
+	case 1:
 		return fixturePartitions * fixtureOffsets
+	case 2:
+		return fixturePartitions * (fixtureOffsets + fixtureCrowd)
+	case 3:
+		return fixtureEvents(2) + fixtureSmallTopicsOffsets
 	}
-	return fixturePartitions * (fixtureOffsets + fixtureCrowd)
+	return fixtureEvents(3) + fixtureMergedEvents
 }
 
 func fixtureEvent(partition int32, offset int64) *kgo.Record {
@@ -57,9 +62,14 @@ func unpack(t *testing.T, fixture string) string {
 }
 
 func TestBucketsOfEveryFormatSoFarAreReadAndCarriedOn(t *testing.T) {
+	// Later builds of format 2 added objects and fields to it. Each of these fixtures is what that commit's "make fixture" wrote.
+	fixtures := map[string]int{"2-7108f58": 2, "2-5b3c11be": 2, "2-5d572859": 2}
 	for version := 1; version <= int(format.Newest); version++ {
-		t.Run(fmt.Sprint(version), func(t *testing.T) {
-			ctx, storeURL := begin(t), "file://"+unpack(t, fmt.Sprintf("testdata/format-%d.zip", version))
+		fixtures[fmt.Sprint(version)] = version
+	}
+	for name, version := range fixtures {
+		t.Run(name, func(t *testing.T) {
+			ctx, storeURL := begin(t), "file://"+unpack(t, "testdata/format-"+name+".zip")
 			wantSoundBucket(ctx, t, storeURL, fixtureEvents(format.Version(version)))
 			if users, err := exec.CommandContext(ctx, binary, "user", "list", "--store", storeURL).Output(); !strings.Contains(string(users), fixtureUser) {
 				t.Errorf("the users are %q, %v", users, err)
@@ -76,7 +86,12 @@ func TestBucketsOfEveryFormatSoFarAreReadAndCarriedOn(t *testing.T) {
 			for i := range int64(fixturePartitions * fixtureOffsets) {
 				payments.acknowledge(fixtureEvent(int32(i%fixturePartitions), i/fixturePartitions))
 			}
-			wantFixtureCommit(ctx, t, cluster)    // first: in a minute the group may be found to have expired
+			// First: in a minute the groups may be found to have expired.
+			wantFixtureCommit(ctx, t, cluster, fixtureGroup, fixtureTopic, fixturePartitions-1, fixtureCommit)
+			added := int64(2 * fixturePartitions)
+			if version >= 3 {
+				added += finishFixtureWork(ctx, t, cluster)
+			}
 			payments.ends(ctx, cluster.Brokers()) // once there are owners, the console reads a pack at its first try
 			page, err := get(ctx, "http://"+cluster.Nodes()[0].HTTPAddr+"/api/events?topic=payments&partition=0&offset=0")
 			if strings.Count(page, `"Offset"`) != fixtureOffsets {
@@ -88,20 +103,20 @@ func TestBucketsOfEveryFormatSoFarAreReadAndCarriedOn(t *testing.T) {
 			payments.produce(ctx, cluster.Brokers(), fixturePartitions)
 			payments.audit(ctx, cluster.Brokers())
 			cluster.KillNodes()
-			wantSoundBucket(ctx, t, storeURL, fixtureEvents(format.Version(version))+2*fixturePartitions)
+			wantSoundBucket(ctx, t, storeURL, fixtureEvents(format.Version(version))+added)
 		})
 	}
 }
 
-func wantFixtureCommit(ctx context.Context, t *testing.T, cluster *localcluster.Cluster) {
+func wantFixtureCommit(ctx context.Context, t *testing.T, cluster *localcluster.Cluster, group, topic string, partition int32, want int64) {
 	client := admin(t, cluster.Brokers())
 	var commits kadm.OffsetResponses
 	eventually(ctx, t, func() (err error) { // until the lanes have an owner
-		commits, err = client.FetchOffsets(ctx, fixtureGroup)
+		commits, err = client.FetchOffsets(ctx, group)
 		return err
 	})
-	if commit, _ := commits.Lookup(fixtureTopic, fixturePartitions-1); commit.At != fixtureCommit {
-		t.Errorf("the commit is %+v", commit)
+	if commit, _ := commits.Lookup(topic, partition); commit.At != want {
+		t.Errorf("the commit of %s is %+v", group, commit)
 	}
 }
 
@@ -117,7 +132,9 @@ func TestANodeRefusesANewerFormatAndSaysToUpgrade(t *testing.T) {
 	for _, prefix := range []string{format.ClusterKey, format.CatalogPrefix} {
 		t.Run(prefix, func(t *testing.T) {
 			ctx, bucket := begin(t), unpack(t, presentFixture)
-			markAsNewer(t, filepath.Join(bucket, prefix))
+			if markAsNewer(t, filepath.Join(bucket, prefix)); prefix == format.CatalogPrefix {
+				markAsNewer(t, filepath.Join(bucket, format.CatalogCopiesPrefix)) // a build writes each slot twice, and the copy decides
+			}
 			wantOneLineAndExit1(t, exec.CommandContext(ctx, binary, "node", "--store=file://"+bucket, "--listen=127.0.0.1:0"), advice)
 		})
 	}

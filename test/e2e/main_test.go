@@ -2,6 +2,7 @@
 package e2e
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io/fs"
@@ -86,7 +87,7 @@ func eventually(ctx context.Context, t *testing.T, check func() error) {
 // startCluster fails the test at its end unless every running process exits with 0 on SIGTERM.
 func startCluster(ctx context.Context, t *testing.T, config localcluster.Config) *localcluster.Cluster {
 	t.Helper()
-	config.Binary, config.Dir, config.Latency = binary, t.TempDir(), quickStore
+	config.Binary, config.Dir, config.Latency = cmp.Or(config.Binary, binary), t.TempDir(), quickStore
 	cluster, err := localcluster.Start(ctx, config)
 	must(t, err)
 	t.Cleanup(func() {
@@ -99,6 +100,11 @@ func startCluster(ctx context.Context, t *testing.T, config localcluster.Config)
 		for _, node := range cluster.Nodes() {
 			if t.Failed() {
 				t.Logf("the end of %s's log:\n%s", node.Name, node.LogTail())
+			}
+		}
+		for _, door := range cluster.Doors() {
+			if t.Failed() {
+				t.Logf("the end of %s's log:\n%s", door.Name, door.LogTail())
 			}
 		}
 	})

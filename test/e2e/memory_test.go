@@ -167,6 +167,7 @@ func TestMemoryHoldsWhenCrowdsAskAboutLargeGroups(t *testing.T) {
 	for i := range repeated.Topics[0].Partitions {
 		repeated.Topics[0].Partitions[i].Partition, repeated.Topics[0].Partitions[i].Offset = 0, int64(i)
 	}
+	s.ask(repeated) // each of the crowd's then goes back, and is audited; one that overtook the very first would be told to retry
 	s.withstand(
 		attack{name: "ConsumerGroupDescribe", request: &kmsg.ConsumerGroupDescribeRequest{Groups: []string{"consumers", "consumers"}}, clients: 400},
 		attack{name: "ConsumerGroupHeartbeat", request: beat, clients: 100, each: 3},

@@ -3,6 +3,7 @@ package e2e
 import (
 	"context"
 	"errors"
+	"fmt"
 	"os/exec"
 	"strings"
 	"sync"
@@ -57,7 +58,7 @@ func TestTheRaiseNeverOpensASecuredClusterByAccident(t *testing.T) {
 	b.refuses("upgrade --tls-cert node.pem --tls-key node.key", "--no-security")
 	b.refuses("upgrade --super-users root", "needs --sasl")
 	b.refuses(securedUpgrade+" --no-security", "does not go with")
-	b.succeeds(securedUpgrade+" --dry-run", "can be raised to 2.\n")
+	b.succeeds(securedUpgrade+" --dry-run", fmt.Sprintf("can be raised to %d.\n", format.Newest))
 	b.succeeds(securedUpgrade+" --json", `"raised":true`)
 	b.succeeds("upgrade --no-security", "security is unchanged")
 	b.refuses("node --listen 127.0.0.1:0", "requires authentication")
@@ -81,7 +82,7 @@ func TestARaiseThatIsKilledIsFinishedByTheNext(t *testing.T) {
 			break
 		}
 	}
-	b.succeeds(securedUpgrade+" --json", `"write_version":2`)
+	b.succeeds(securedUpgrade+" --json", fmt.Sprintf(`"write_version":%d`, format.Newest))
 	b.succeeds("security show --json", `"super_users":["User:`+fixtureUser+`"]`)
 	wantSoundBucket(b.ctx, t, "file://"+b.dir, fixtureEvents(format.Oldest))
 }

@@ -41,6 +41,12 @@ type secured struct {
 
 func startSecured(t *testing.T, flags ...string) *secured {
 	s := &secured{t: t, ctx: begin(t)}
+	s.start(flags...)
+	return s
+}
+
+func (s *secured) start(flags ...string) {
+	t := s.t
 	var err error
 	s.ca, err = localca.New(t.TempDir())
 	must(t, err)
@@ -51,7 +57,6 @@ func startSecured(t *testing.T, flags ...string) *secured {
 	must(t, err)
 	_, err = s.AddNodes(s.ctx, 2)
 	must(t, err)
-	return s
 }
 
 func (s *secured) issue(name string) localca.Issued {

@@ -17,7 +17,7 @@ import (
 
 // startBehindPeerProxies starts nodes whose paths to each other can be cut, by their names.
 func startBehindPeerProxies(ctx context.Context, t *testing.T, links *network.Network, count int) *localcluster.Cluster {
-	cluster := startCluster(ctx, t, localcluster.Config{InMemory: true, Node: aLaneEach.Options})
+	cluster := startCluster(ctx, t, localcluster.Config{InMemory: true, Door: true, Node: aLaneEach.Options}) // which starts none
 	caller := func(conn net.Conn) string {
 		for _, node := range cluster.Running() {
 			if pid, _ := network.DialledBy(conn, []int{node.Pid()}); pid != 0 {

@@ -41,7 +41,7 @@ func (m *mixed) wantNoStart(node *localcluster.Node, program, want string) {
 
 func TestUpgradeKeepsAllThatACrashedClusterOfTheFirstFormatHad(t *testing.T) {
 	t.Parallel()
-	for name, last := range map[string]string{"release 0.1": "FIRST_DRIFTLOG", "a later build at write version 1": "OLD_DRIFTLOG"} {
+	for name, last := range map[string]string{"release 0.1": "FIRST_DRIFTLOG", "a later build at write version 1": "OUTDATED_DRIFTLOG"} {
 		t.Run(name, func(t *testing.T) {
 			m := startOnFirstRelease(t)
 			m.succeeds(m.old, "user set root --password-stdin", "")

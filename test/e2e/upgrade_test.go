@@ -191,10 +191,10 @@ func rollUnderLoad(t *testing.T, laneLoad string) {
 	carryOn()
 
 	for _, node := range nodes {
+		m.isRefused("upgrade", node.KafkaAddr+" reads only version 2")
 		m.swap(node, binary)
 		carryOn()
 	}
-	m.succeeds(binary, "upgrade --json", `"raised":false`)
 	m.succeeds(m.old, "verify", "")
 	for _, node := range nodes { // back, and by a crash
 		node.Kill()
@@ -206,6 +206,10 @@ func rollUnderLoad(t *testing.T, laneLoad string) {
 		m.swap(node, binary)
 		carryOn()
 	}
+	m.raise("")
+	m.succeeds(binary, "upgrade --json", `"raised":false`)
+	m.awaitMetric(fmt.Sprintf("driftlog_write_version %d\n", format.Newest), nodes...)
+	carryOn()
 	m.wantNoComplaints()
 
 	traffic.stop()
@@ -217,6 +221,8 @@ func rollUnderLoad(t *testing.T, laneLoad string) {
 		t.Errorf("a group's member was given its partitions %d times, and read %d events", assignments.Load(), read.Load())
 	}
 	t.Logf("%d events were acknowledged and read", len(payments.acknowledged()))
+	must(t, nodes[0].Terminate())
+	m.wantNoStart(nodes[0], m.old, tooNew)
 }
 
 func TestUpgradeRollsBackToProducersInTheNewBuildsCheckpointParts(t *testing.T) {

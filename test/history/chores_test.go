@@ -234,6 +234,7 @@ var stride = flag.Int("stride", 11, "pause the zombie only at every so many of i
 // just after. It wakes when all that it knew has been packed, merged, expired and collected,
 // and its requests land then. Until then it is the same as one that has crashed.
 func TestAZombieAtAnyStepLosesNothingAndLeaksNothing(t *testing.T) {
+	t.Parallel()
 	for step, reached := 0, true; reached && !t.Failed(); step += *stride {
 		run(t, func(r *rig) { reached = zombieAt(r, step) })
 		if !reached || t.Failed() {

@@ -53,6 +53,7 @@ func (o *owner) atRequest(op store.Op, nth int, action func()) {
 }
 
 func TestCleaningLeavesEachKeysLastEvent(t *testing.T) {
+	t.Parallel()
 	for codec := range batch.Zstd { // whose pooled decoders cannot pass from one virtual time to the next
 		run(t, func(r *rig) {
 			tb, o := r.compacted("delete.retention.ms", "5000"), r.takeOver()
@@ -93,6 +94,7 @@ func TestAnEventIsSafeForAMinuteAndForTheTopicsLag(t *testing.T) {
 }
 
 func TestAPassWaitsForTheRatioOrADay(t *testing.T) {
+	t.Parallel()
 	run(t, func(r *rig) {
 		tb, o := r.table(r.topic(1, "cleanup.policy", "compact", "retention.ms", "10000", "retention.bytes", "0")[0]), r.takeOver()
 		large := func(key int) kmsg.Record { return kmsg.Record{Key: fmt.Append(nil, key), Value: make([]byte, 400_000)} }
@@ -118,6 +120,7 @@ func TestAPassWaitsForTheRatioOrADay(t *testing.T) {
 // A reader has the old value, and then takes nearly the whole of delete.retention.ms to get to the tombstone. That was
 // appended long before, and the owner is paused just as it is about to put the tombstone in the base.
 func TestATombstoneStaysForItsRetentionAfterItEntersTheBase(t *testing.T) {
+	t.Parallel()
 	run(t, func(r *rig) {
 		tb, o := r.compacted("delete.retention.ms", "600000", "cleanup.policy", "delete"), r.takeOver()
 		tb.put(o, tb.value(1))
@@ -183,6 +186,7 @@ func TestCleaningFollowsTheNewestPolicyEvenIfTheOwnerHasNotHeardOfIt(t *testing.
 }
 
 func TestWithBothPoliciesOldKeysExpireAlthoughTheBaseIsWrittenAgainAndAgain(t *testing.T) {
+	t.Parallel()
 	run(t, func(r *rig) {
 		tb, o := r.compacted("cleanup.policy", "compact,delete", "retention.ms", "600000"), r.takeOver()
 		var appended []time.Time
@@ -259,6 +263,7 @@ func (t *table) wantSeeks(o *owner) {
 // The first owner is paused at one step of its passes after another, as in TestAZombieAtAnyStepLosesNothingAndLeaksNothing.
 // Its successor looks at the base as it was left, and then cleans so far that every tombstone goes.
 func TestAZombieAtAnyStepOfAPassLosesNoValueAndBringsBackNoKey(t *testing.T) {
+	t.Parallel()
 	for step, reached := 0, true; reached && !t.Failed(); step += *stride {
 		run(t, func(r *rig) { reached = cleaningZombieAt(r, step) })
 		if !reached || t.Failed() {
@@ -462,6 +467,7 @@ func TestALaneKeepsADepartedPartitionsBaseForAsLongAsItIsNeededAndNoLonger(t *te
 }
 
 func TestAQuietPartitionThatHasMovedDoesNotKeepPacksThatRetentionHasThinnedOut(t *testing.T) {
+	t.Parallel()
 	for name, rounds := range map[string]int{"in its root": 100, "below a page": 1500} {
 		t.Run(name, func(t *testing.T) {
 			run(t, func(r *rig) {

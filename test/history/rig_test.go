@@ -261,7 +261,8 @@ func (r *rig) takeOverDespite(f *fault) *owner { return r.takeOverLane(0, f) }
 
 func (r *rig) takeOverLane(id format.LaneID, f *fault) *owner {
 	o := &owner{rig: r, metrics: prometheus.NewRegistry(), link: &link{Memory: r.bucket, fault: f}, catalog: catalog.New(r.client(), func() catalog.Layout { return catalog.Layout{} }, func() {})}
-	driver, logger := driver.NewDriver(o.link, driver.DriverOptions{}), slog.New(slog.NewTextHandler(r.Output(), nil))
+	// These tests count what a takeover asks, and not the twins that each question leaves with.
+	driver, logger := driver.NewDriver(o.link, driver.DriverOptions{Twins: store.TwinsLate}), slog.New(slog.NewTextHandler(r.Output(), nil))
 	follower := fold.NewFollower(driver, id)
 	state, err := follower.TakeOver(r.Context(), 1, format.NewNonce())
 	r.must(err)

@@ -42,6 +42,7 @@ func (r *rig) verifyFrom(l *link, delay time.Duration) *verify.Report {
 }
 
 func TestVerifyTellsDamageFromWhatARunningLaneDeletes(t *testing.T) {
+	t.Parallel()
 	for _, delay := range []time.Duration{0, 300 * time.Millisecond, 2 * time.Second} {
 		run(t, func(r *rig) {
 			kept, brief := r.topic(1)[0], r.topic(1, "retention.ms", "10000")[0]

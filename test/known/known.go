@@ -5,12 +5,16 @@
 //	Harm: data, answer, access or service
 //	Tests: the tests that may show it, parted by commas
 //	Symptom: the one symptom
+//	Door: only if a door ends it, the tests that show so (the slow ones when they are given -door)
+//	Whose: only if the fault is a client's or a store's own, a sentence on whose, and on whether Apache Kafka was tried
 //
-//	What docs/known-issues.md tells a user: what happens, when, and what to do about it.
-//	The first sentence must stand alone, since it is the bug's line in the README.
+//	For a user: what happens, when, and what to do about it. docs/known-issues.md has the first sentence,
+//	and the last one too unless the bug is a stall of Driftlog's own.
+//	The first must stand alone, since the README may have it by itself, and the last says what to do.
 //
 // A listed test asserts the right behaviour, as any other does. Where it meets exactly the listed symptom, it calls Shows
 // in place of t.Error. So it may pass or show that symptom, and whatever else goes wrong still fails it.
+// A test that meets the symptom in every run also calls Expect, so that it fails once the bug has been cured and is still listed.
 // The fault rig is no Go test: its lines name the make target, and it prints Bug.Shown itself.
 // A target that is not in CI excuses nothing: it puts the bug's name beside the miss, with Beside.
 package known
@@ -22,6 +26,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 )
 
@@ -51,13 +56,19 @@ type Bug struct {
 	// Tests are the top-level tests that may show the symptom, or "make TARGET".
 	Tests   []string
 	Symptom string
+	// Door is as Tests, and empty unless only direct clients meet the bug. No test excuses it through a door.
+	Door []string
+	// Whose is empty for a fault of Driftlog's. Otherwise it says whose the fault is, and how that is known.
+	Whose string
 	// Issue is Markdown, with links from docs/.
 	Issue string
+
+	path string
 }
 
 var (
 	bugPath = regexp.MustCompile(`^bugs/\d{3}-(.+)\.txt$`)
-	bugText = regexp.MustCompile(`^Harm: (data|answer|access|service)\nTests: (.+)\nSymptom: (.+)\n\n((?s).+)\n$`)
+	bugText = regexp.MustCompile(`^Harm: (data|answer|access|service)\nTests: (.+)\nSymptom: (.+)\n(?:Door: (.+)\n)?(?:Whose: (.+)\n)?\n((?s).+)\n$`)
 )
 
 func mustRead(files fs.FS) (bugs []Bug) {
@@ -68,7 +79,11 @@ func mustRead(files fs.FS) (bugs []Bug) {
 		if err != nil || name == nil || fields == nil {
 			panic("test/known/" + path + " is not named or laid out as known.go says")
 		}
-		bugs = append(bugs, Bug{name[1], Harm(fields[1]), strings.Split(fields[2], ", "), fields[3], fields[4]})
+		bug := Bug{Name: name[1], Harm: Harm(fields[1]), Tests: strings.Split(fields[2], ", "), Symptom: fields[3], Whose: fields[5], Issue: fields[6], path: path}
+		if fields[4] != "" {
+			bug.Door = strings.Split(fields[4], ", ")
+		}
+		bugs = append(bugs, bug)
 	}
 	return bugs
 }
@@ -109,5 +124,22 @@ func Shows(t testing.TB, name, format string, args ...any) {
 		t.Errorf("%s (and test/known/bugs does not list %s for %s)", seen, test, name)
 		return
 	}
+	shown.Store(showing{t, name}, true)
 	fmt.Println(bug.Shown(t.Name() + ": " + seen)) // t.Log would be hidden, since the test passes
+}
+
+type showing struct {
+	test testing.TB
+	bug  string
+}
+
+var shown sync.Map
+
+// Expect fails a test that ends without having shown the named bug.
+func Expect(t testing.TB, name string) {
+	t.Cleanup(func() {
+		if _, was := shown.LoadAndDelete(showing{t, name}); !was && !t.Failed() {
+			t.Errorf("the symptom of %s has gone: if the bug is cured, take it off test/known/bugs, and let this test assert the cure", name)
+		}
+	})
 }

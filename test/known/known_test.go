@@ -1,86 +1,15 @@
 package known
 
 import (
-	"flag"
-	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
-	"regexp"
+	"slices"
 	"strings"
 	"testing"
 )
 
-const (
-	root = "../.."
-	page = root + "/docs/known-issues.md"
-
-	readme, readmeHeading = root + "/README.md", "## Known issues\n"
-)
-
-const pageOpening = `# Known issues
-
-<!-- Generated from test/known/bugs by "go test ./test/known -rewrite-page". -->
-
-These bugs are open, worst first. Each has a test that is expected to fail, or a longer run outside CI that shows it.
-Its file in [test/known/bugs](../test/known/bugs) names those.
-`
-
-var rewrite = flag.Bool("rewrite-page", false, "write the page of known issues, and the README's list, from bugs/")
-
-var sections = []struct {
-	harm  Harm
-	title string
-}{{Data, "Lost, repeated or reordered data"}, {Answer, "Wrong answers"}, {Access, "Access"}, {Service, "Stalls, errors and limits"}}
-
-func TestThePageHasTheSameKnownIssues(t *testing.T) {
-	want := pageOpening
-	for _, section := range sections {
-		want += "\n## " + section.title + "\n"
-		for _, bug := range All() {
-			if bug.Harm == section.harm {
-				want += fmt.Sprintf("\n### %s\n\n%s\n", bug.Name, bug.Issue)
-			}
-		}
-	}
-	wantFile(t, page, want)
-}
-
-func TestTheReadmeEndsWithALineForEachKnownIssue(t *testing.T) {
-	text, err := os.ReadFile(readme)
-	if err != nil {
-		t.Fatal(err)
-	}
-	want, _, _ := strings.Cut(string(text), readmeHeading)
-	want += readmeHeading + "\nThese bugs are open, worst first. Each name leads to when it happens, and what to do about it.\n"
-	for _, section := range sections {
-		want += "\n**" + section.title + "**\n\n"
-		for _, bug := range All() {
-			if bug.Harm == section.harm {
-				want += fmt.Sprintf("- [%s](docs/known-issues.md#%[1]s): %s\n", bug.Name, firstSentence(bug.Issue))
-			}
-		}
-	}
-	wantFile(t, readme, want)
-}
-
-var markup, sentence = regexp.MustCompile(`\*\*|\[|\]\([^)]*\)`), regexp.MustCompile(`^.*?\.(\s|$)`)
-
-func firstSentence(markdown string) string {
-	return strings.TrimSpace(sentence.FindString(markup.ReplaceAllString(markdown, "")))
-}
-
-func wantFile(t *testing.T, name, want string) {
-	t.Helper()
-	if *rewrite {
-		if err := os.WriteFile(name, []byte(want), 0o644); err != nil {
-			t.Fatal(err)
-		}
-	}
-	if got, err := os.ReadFile(name); string(got) != want {
-		t.Error(name, "is out of date: run go test ./test/known -rewrite-page", err)
-	}
-}
+const root = "../.."
 
 func TestEachOpenBugHasATestThatCanShowIt(t *testing.T) {
 	var sources strings.Builder
@@ -106,7 +35,7 @@ func TestEachOpenBugHasATestThatCanShowIt(t *testing.T) {
 			t.Errorf("%s is listed twice, or no test names it", bug.Name)
 		}
 		listed[bug.Name] = true
-		for _, test := range bug.Tests {
+		for _, test := range slices.Concat(bug.Tests, bug.Door) {
 			declaration := "\nfunc " + test + "("
 			if target, isTarget := strings.CutPrefix(test, "make "); isTarget {
 				declaration = "\n.PHONY: " + target + "\n"
@@ -127,6 +56,23 @@ type failures struct {
 
 func (f *failures) Name() string          { return f.name }
 func (f *failures) Errorf(string, ...any) { f.count++ }
+
+func TestAnExpectedFailureThatDoesNotComeFailsItsTest(t *testing.T) {
+	defer func(was []Bug) { bugs = was }(bugs)
+	bugs = []Bug{{Name: "an-example", Tests: []string{"TestListed"}}}
+	for shows, want := range map[bool]int{true: 0, false: 1} {
+		f := &failures{name: "TestListed"}
+		t.Run("", func(t *testing.T) {
+			f.TB = t
+			if Expect(f, "an-example"); shows {
+				Shows(f, "an-example", "seen")
+			}
+		})
+		if f.count != want {
+			t.Errorf("with the symptom shown %v, the test fails %d times", shows, f.count)
+		}
+	}
+}
 
 func TestOnlyAListedTestIsExcusedAndOnlyForItsBug(t *testing.T) {
 	defer func(was []Bug) { bugs = was }(bugs)

@@ -19,14 +19,27 @@ const (
 
 // layers lists the packages of internal/. Each may import only those after it. Tests may import anything.
 var layers = []string{
+	// Only the program links the clouds' libraries for credentials.
+	"store/identity",
+
 	// Tools, which look at a cluster or a bucket from outside.
 	"tools/cli",
 	"tools/demo",
 	"tools/doctor",
+	"tools/importer",
+	"tools/exporter",
+	"tools/schemas",
+	"tools/recovery",
 	"tools/verify",
 	"tools/bench",
+	"tools/trash",
 	"tools/localcluster",
 	"tools/localstore",
+
+	// A door.
+	"door",
+	"door/keeper",
+	"door/relay",
 
 	// A node.
 	"console",
@@ -35,14 +48,15 @@ var layers = []string{
 	"kafka/api",
 	"kafka/routes",
 	"kafka/greeters",
+	"kafka/traffic",
 	"kafka/steer",
 	"kafka/compat",
 	"kafka/wire",
 	"kafka/transport",
-	"admission",
 	"serve/lanes",
 	"serve/metadata",
 	"serve/forward",
+	"serve/audittopic",
 	"serve/reading",
 	"serve/replica",
 	"serve/feed",
@@ -66,6 +80,9 @@ var layers = []string{
 	"catalog",
 	"httpio",
 	"auth",
+	"audit",
+	"quota",
+	"oidc",
 	"log/laneio",
 	"log/tail",
 	"log/lane",
@@ -76,9 +93,13 @@ var layers = []string{
 	"log/producers",
 	"log/chain",
 	"log/archive",
+	"door/doorway",
+	"door/protocol",
 	"store/driver",
 	"store/race",
 	"store/s3",
+	"store/azure",
+	"store/gcs",
 	"store/file",
 	"store/remote",
 	"dns",
@@ -86,8 +107,10 @@ var layers = []string{
 	"store",
 	"log/part",
 	"pause",
+	"admission",
 	"processor",
 	"sleep",
+	"keyed",
 	"textio",
 	"timing",
 	"format",
@@ -156,7 +179,7 @@ func TestNoRigIsInTheBinary(t *testing.T) {
 }
 
 // helpers share the layer of the package that they are in.
-var helpers = []string{"auth/localca", "batch/batchtest"}
+var helpers = []string{"auth/localca", "oidc/localoidc", "batch/batchtest"}
 
 func layerOf(pkg string) string {
 	if slices.Contains(helpers, pkg) {

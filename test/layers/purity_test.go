@@ -14,10 +14,11 @@ import (
 
 // pure are the packages that have no clock, socket, file, goroutine or randomness of their own, so that
 // the simulator can run them from a seed. Whatever they import from internal/ is held to the same.
-var pure = []string{"kafka/wire", "kafka/compat", "kafka/steer", "admission", "log/chain", "log/order", "log/producers", "log/fold", "log/chores", "log/budget", "cluster/fitness", "log/lane", "cluster/links", "pause", "cluster/placement", "cluster/presence"}
+var pure = []string{"kafka/wire", "kafka/compat", "kafka/steer", "admission", "quota", "log/chain", "log/order", "log/producers", "log/fold", "log/chores", "log/budget", "cluster/fitness", "log/lane", "cluster/links", "pause", "cluster/placement", "cluster/presence"}
 
 // pureFiles are the cores of packages that have their shells in them too.
 var pureFiles = []string{
+	"door/keeper/keeper.go", "door/keeper/judge.go", "door/keeper/choose.go", "door/keeper/balance.go",
 	"serve/forward/core.go", "serve/forward/link.go", "serve/forward/routes.go", "serve/forward/intake.go", "serve/forward/wire.go",
 	"cluster/routing/view.go", "cluster/routing/map.go", "cluster/routing/readers.go", "cluster/routing/deputy.go", "cluster/routing/role.go",
 	"serve/feed/supply.go", "serve/feed/wire.go",
@@ -27,7 +28,7 @@ var pureFiles = []string{
 // harmless is all that they may import from outside internal/.
 var harmless = []string{
 	"bufio", "bytes", "cmp", "container/list", "context", "encoding/binary", "errors", "fmt", "hash/crc32", "hash/crc64", "hash/fnv", "io",
-	"iter", "maps", "math", "math/bits", "slices", "sort", "strconv", "strings", "sync", "sync/atomic", "time", "unsafe",
+	"iter", "maps", "math", "math/bits", "net/netip", "slices", "sort", "strconv", "strings", "sync", "sync/atomic", "time", "unsafe",
 	"github.com/cespare/xxhash/v2", "github.com/twmb/franz-go/pkg/kerr", "github.com/twmb/franz-go/pkg/kmsg",
 }
 

@@ -85,8 +85,8 @@ var unsimulatedMutants = []mutant{
 	},
 	{
 		name: "compaction 7: share a get with a reader at another base", file: "log/archive/plan.go",
-		text: " && c.leadsTo(chunk, planning.frontier < planning.root.CleanTo())",
-		with: "",
+		text: "c.leadsTo(offered)",
+		with: "offered.end > 0",
 	},
 	{
 		name: "compaction 7: read on from the base into the log", file: "log/archive/reader.go",

@@ -136,22 +136,28 @@ var lossMutants = []mutant{
 		caughtBy: "TestCommitsExpireOnlyWhenBothClocksAgree",
 	},
 	{
-		name: "L16: start a lane afresh that has packs", file: "log/chain/takeover.go", likeliest: "./internal/log/lane",
+		name: "L16: start a lane afresh that has packs", file: "log/chain/losses.go", likeliest: "./internal/log/lane",
 		text:     "if pack == nil {",
 		with:     "if pack == nil || true {",
 		caughtBy: "TestALaneThatHasOnlyItsPacksLeftDoesNotStartAfresh",
 	},
 	{
-		name: "L17: look no further than the slots next to a seal", file: "log/chain/takeover.go", likeliest: "./internal/log/lane",
-		text:     "err = f.readLast(ctx, later.Wait(), unread)",
-		with:     "_, _ = later.Wait(), unread",
+		name: "L17: look no further than the slots next to a seal", file: "log/chain/losses.go", likeliest: "./internal/log/lane",
+		text:     "return f.readLast(ctx, later.Wait(), unread, seals)",
+		with:     "_, _ = later.Wait(), unread; return nil",
 		caughtBy: "TestALaneIsNotTakenOverAtAGapThatALaterSegmentVouchesFor",
 	},
 	{
-		name: "L17: ignore what other nodes have seen", file: "log/chain/takeover.go", likeliest: "./internal/log/lane",
+		name: "L17: ignore what other nodes have seen", file: "log/chain/losses.go", likeliest: "./internal/log/lane",
 		text:     "f.Witness(peers())",
 		with:     "peers()",
 		caughtBy: "TestALaneIsNotTakenOverShortOfWhatAnotherNodeHasServed",
+	},
+	{
+		name: "L17: let a standby seal what its replica has seen", file: "log/chain/losses.go", likeliest: "./internal/log/lane",
+		text:     "f.atSeal() || !f.knowsCommitted(f.next())",
+		with:     "f.atSeal() || f.followed() || !f.knowsCommitted(f.next())",
+		caughtBy: "TestAStandbySealsNothingIfASegmentThatItsReplicaHasSeenIsLost",
 	},
 	{
 		name: "L17: ask no other node", file: "serve/lanes/follower.go", likeliest: "./internal/node",

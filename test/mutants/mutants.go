@@ -22,7 +22,7 @@ var suites = []suite{
 	{"Steered", steeringMutants}, {"Believes", beliefMutants},
 	{"Unserved", unservedMutants}, {"", outdatedMutants},
 	{"Promises", mutants}, {"Atomic", partMutants}, {"Atomic", transactionMutants}, {"LastValue", compactionMutants}, {"", unsimulatedMutants}, {"", lossMutants},
-	{"", earlyProducerMutants}, {"", placeMutants},
+	{"", earlyProducerMutants}, {"", placeMutants}, {"", mergingMutants},
 	{"", virtualMutants},
 }
 
@@ -41,7 +41,7 @@ var mutants = []mutant{
 		with: "return Result{Won: true}, true",
 	},
 	{
-		name: "rule 3: trust a seal without rechecking the checkpoint", file: "log/chain/losses.go",
+		name: "rule 3: trust a seal without rechecking the checkpoint", file: "log/chain/takeover.go",
 		text: "if err == nil && f.next().Before(newest) {",
 		with: "if err == nil && f.next().Before(newest) && false {",
 	},

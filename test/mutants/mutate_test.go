@@ -31,13 +31,17 @@ func (m mutant) apply(t *testing.T) (path, mutated string) {
 
 func (m mutant) firstPackage() string { return cmp.Or(m.likeliest, "./internal/"+path.Dir(m.file)) }
 
+func hasTest(pkg, test string) bool {
+	files, _ := filepath.Glob(filepath.Join(root, pkg, "*_test.go")) // the pattern is sound
+	return slices.ContainsFunc(files, func(name string) bool {
+		source, err := os.ReadFile(name)
+		return err == nil && strings.Contains(string(source), "\nfunc "+test+"(")
+	})
+}
+
 func TestTheTestThatAMutantNamesIsInItsPackage(t *testing.T) {
-	for _, m := range slices.Concat(lossMutants, virtualMutants) {
-		files, _ := filepath.Glob(filepath.Join(root, m.firstPackage(), "*_test.go")) // the pattern is sound
-		if !slices.ContainsFunc(files, func(name string) bool {
-			source, err := os.ReadFile(name)
-			return err == nil && strings.Contains(string(source), "\nfunc "+m.caughtBy+"(")
-		}) {
+	for _, m := range slices.Concat(lossMutants, virtualMutants, mergingMutants) {
+		if !hasTest(m.firstPackage(), m.caughtBy) {
 			t.Errorf("%q is caught by %q, which %s does not have", m.name, m.caughtBy, m.firstPackage())
 		}
 	}

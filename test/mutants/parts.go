@@ -34,8 +34,8 @@ var partMutants = []mutant{
 	},
 	{
 		name: "parts: take an inherited part for enlisted", file: "log/lane/parts.go",
-		text: "o.openPart(partition, opened).inherited = true",
-		with: "o.openPart(partition, opened).enlisted = true\n\t\t\to.parts.messages = nil",
+		text: "o.openPart(&openPart{OpenPart: opened, partition: partition}).inherited = true",
+		with: "o.openPart(&openPart{OpenPart: opened, partition: partition}).enlisted = true\n\t\t\to.parts.messages = nil",
 	},
 	{
 		name: "parts: inherit none by a move", file: "log/lane/parts.go",

@@ -64,8 +64,8 @@ var transactionMutants = []mutant{
 	},
 	{
 		name: "transactions, rule 5: add offsets to an inherited part", file: "coordinator/group/pending.go",
-		text: "p != nil && p.inherited && !p.enlisted",
-		with: "false",
+		text: " || p.inherited && !p.enlisted",
+		with: "",
 	},
 	{
 		name: "transactions, rule 6: forget an outcome once it is sent", file: "coordinator/transaction/parts.go",
@@ -139,7 +139,7 @@ var transactionMutants = []mutant{
 	},
 	{
 		name: "transactions, rule 9: enlist a part from a place that is not swept", file: "coordinator/transaction/parts.go",
-		text: "if !t.expects(message.Part.Place) {",
+		text: "if !t.expects(message) {",
 		with: "if false {",
 	},
 	{
@@ -198,12 +198,17 @@ var placeMutants = []mutant{
 	},
 	{
 		name: "transactions: enlist a part from a place that was not added", file: "coordinator/transaction/places.go",
-		text: "t.addsUnknown && !t.needsSweep(p)",
-		with: "!t.needsSweep(p)",
+		text: "(ownEpoch || t.addsUnknown) && !t.needsSweep(p)",
+		with: "(ownEpoch || true) && !t.needsSweep(p)",
 	},
 	{
 		name: "transactions: overlook an earlier build's abort", file: "coordinator/transaction/places.go",
-		text: "t.addsUnknown && !t.needsSweep(p)",
-		with: "t.addsUnknown",
+		text: "(ownEpoch || t.addsUnknown) && !t.needsSweep(p)",
+		with: "ownEpoch && !t.needsSweep(p) || t.addsUnknown",
+	},
+	{
+		name: "transactions: enlist a refused part for its next owner", file: "coordinator/transaction/places.go",
+		text: "(ownEpoch || t.addsUnknown) && !t.needsSweep(p)",
+		with: "ownEpoch || t.addsUnknown && !t.needsSweep(p)",
 	},
 }

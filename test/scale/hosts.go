@@ -66,36 +66,54 @@ func (r *rig) startOnHosts(ctx context.Context, nodeCores [][]int, files int, fl
 		return err
 	}
 	r.Cluster, err = localcluster.Start(ctx, localcluster.Config{
-		Binary: r.binary, Dir: dir, InMemory: true, Latency: localstore.DefaultLatency,
+		Binary: r.binary, Dir: dir, InMemory: true, Latency: localstore.DefaultLatency, Door: r.door,
 		StorePort: hubStorePort, Store: localcluster.Options{Flags: []string{"--listen", fmt.Sprint("0.0.0.0:", hubStorePort)}},
 		Node: localcluster.Options{Binary: onHost, Flags: flags, Env: append([]string{"GOMAXPROCS=2"}, r.env...)},
 	})
 	for i := 0; err == nil && i < len(nodeCores); i++ {
-		err = r.addHost(ctx, fmt.Sprint("10.0.", i+1), nodeCores[i])
+		err = r.addNodeHost(ctx, i, nodeCores[i])
 	}
 	if err != nil {
 		return err
 	}
-	return r.startNodes(ctx)
+	if err := r.startNodes(ctx); err != nil {
+		return err
+	}
+	return r.startZones(ctx, onHost)
 }
 
-func (r *rig) addHost(ctx context.Context, subnet string, cores []int) error {
+func nodeSubnet(index int) string { return fmt.Sprint("10.0.", index+1) }
+
+func (r *rig) addNodeHost(ctx context.Context, index int, cores []int) error {
 	node, err := r.NewNode()
 	if err != nil {
 		return err
 	}
-	kafka, peer, http := subnet+".2:9092", subnet+".2:9093", subnet+".2:8080"
-	// The cluster asks at a loopback address whether a node is ready.
+	subnet := nodeSubnet(index)
+	node.KafkaAddr, node.PeerAddr, node.CPUs = subnet+".2:9092", subnet+".2:9093", cores
+	node.Env = append(node.Env, "DRIFTLOG_ALLOW_OPEN=true")
+	node.Flags = append(node.Flags, "--listen", node.KafkaAddr, "--peer-listen", node.PeerAddr, "--s3-endpoint", fmt.Sprintf("http://%s:%d", hubAddress, hubStorePort))
+	if r.door {
+		node.DoorAddr = subnet + ".2:9095"
+		node.Flags = append(node.Flags, "--door-listen", node.DoorAddr)
+	}
+	if r.zones.count > 0 {
+		node.Flags = append(node.Flags, "--zone", zoneName(index%r.zones.count))
+	}
+	return addHost(ctx, subnet, &node.Process, &node.HTTPAddr)
+}
+
+// addHost makes one for a process, and moves its HTTP address there.
+func addHost(ctx context.Context, subnet string, p *localcluster.Process, http *string) error {
+	// The cluster asks at a loopback address whether a process is ready.
 	listener, err := new(network.Network).Listen(ctx, network.Proxy{
-		Address: node.HTTPAddr, Target: func() string { return http }, Caller: func(net.Conn) string { return network.Clients },
+		Address: *http, Target: func() string { return subnet + ".2:8080" }, Caller: func(net.Conn) string { return network.Clients },
 	})
 	if err != nil {
 		return err
 	}
 	context.AfterFunc(ctx, func() { listener.Close() })
-	node.KafkaAddr, node.PeerAddr, node.HTTPAddr, node.CPUs = kafka, peer, http, cores
-	node.Env = append(node.Env, "NODE_HOST="+node.Name, "DRIFTLOG_ALLOW_OPEN=true")
-	node.Flags = append(node.Flags, "--listen", kafka, "--peer-listen", peer, "--http", "0.0.0.0:8080", "--s3-endpoint", fmt.Sprintf("http://%s:%d", hubAddress, hubStorePort))
+	*http, p.Env, p.Flags = subnet+".2:8080", append(p.Env, "NODE_HOST="+p.Name), append(p.Flags, "--http", "0.0.0.0:8080")
 	return shell(ctx, strings.Join([]string{
 		"ip netns add %[1]s",
 		"ip link add %[1]s up type veth peer name eth0 netns %[1]s",
@@ -103,7 +121,7 @@ func (r *rig) addHost(ctx context.Context, subnet string, cores []int) error {
 		// A client's map follows from its address, so every node must see the same one.
 		"ip route replace %[2]s.0/24 dev %[1]s src " + hubAddress,
 		"nsenter --net=/run/netns/%[1]s sh -ec 'ip link set lo up; ip link set eth0 up; ip address add %[2]s.2/24 dev eth0; ip route add default via %[2]s.1'",
-	}, "\n"), node.Name, subnet)
+	}, "\n"), p.Name, subnet)
 }
 
 // narrowHost gives a host's link so many bytes a second each way. What would queue for over 50 ms is dropped.

@@ -119,7 +119,7 @@ func (s sample) addBucket(ctx context.Context, bucket store.Bucket) error {
 }
 
 // keptForever counts an epoch's closing seal with its open record.
-var keptForever = map[string]float64{format.CatalogPrefix: 1, format.IDBlocksPrefix: 1, format.BrokersPrefix: 1, format.EpochsPrefix: 2}
+var keptForever = map[string]float64{format.CatalogPrefix: 1, format.AuditPrefix: 1, format.IDBlocksPrefix: 1, format.BrokersPrefix: 1, format.EpochsPrefix: 2}
 
 // judgeLevels leaves the first quarter for caches to fill, and for the first producers and groups to expire.
 func (r *rig) judgeLevels(samples []sample) (err error) {

@@ -146,7 +146,7 @@ func (t trial) p99() bench.Figure { return max(t.Ack.P99, t.DueToRead.P99) }
 // serving metrics would take a share of nodes so small.
 func (r *rig) offer(ctx context.Context, rate float64) (t trial, err error) {
 	size := len(r.Nodes())
-	w, err := bench.LoadWorkload("linear", shortTimeouts[0], fmt.Sprint("rate=", rate*float64(size)), fmt.Sprint("partitions=", partitionsPerNode*size))
+	w, err := loadWorkload("linear", shortTimeouts[0], fmt.Sprint("rate=", rate*float64(size)), fmt.Sprint("partitions=", partitionsPerNode*size))
 	if err != nil {
 		return t, err
 	}

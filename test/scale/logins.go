@@ -65,7 +65,11 @@ func manyLogins(ctx context.Context, r *rig) error {
 			return errors.New("no node owns a lane")
 		}
 		takeovers, spells = r.logged(takeoverLogged), r.logged(spellLogged)
-		stormed = logInAtOnce(r.Nodes()[i].KafkaAddr, config, user, logins)
+		address := r.Nodes()[i].KafkaAddr
+		if r.door {
+			address = r.Seeds()[0]
+		}
+		stormed = logInAtOnce(address, config, user, logins)
 		return nil
 	}
 	t, err := r.try(ctx, target, "rate=500", "producers=20", "partitions=16", "groups=1", fmt.Sprint("duration=", calm+loginPatience+2*time.Second))

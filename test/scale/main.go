@@ -1,5 +1,5 @@
 // Scale measures, with many processes on one machine, how a cluster follows its size and its load,
-// and what producers, connections and nodes cost. It is what "make scale" runs: see docs/scenarios.md.
+// and what producers, connections and nodes cost. It is what "make scale" runs: see docs/benchmarks.md.
 //
 // It prints figures beside their targets, and fails if one is missed that is no known miss, once all scenarios have run.
 // A wrong answer, a failed append, a crash or a leak fails it at once.
@@ -34,8 +34,11 @@ var scenarios = map[string]func(context.Context, *rig) error{
 	"slow-cpu":         fromOneCrew(slowNode(tenthOfTheCPU)),
 	"slow-store":       fromOneCrew(slowNode(farFromTheStore)),
 	"slow-for-all":     bothWays(storeSlowForAll),
-	"overload":         overload(hastyClients, 2),
-	"overload-stock":   overload(stockClients, 2, 5),
+	"overload":         overload(hastyClients, nil, 2),
+	"overload-stock":   overload(stockClients, nil, 2, 5),
+	"overload-tenfold": overload(stockClients, nil, 10),
+	"overload-kill":    overload(stockClients, killAnOwner, 2),
+	"overload-outage":  afterAnOutage,
 	"reconnect":        reconnect(hastyClients),
 	"reconnect-stock":  reconnect(stockClients),
 	"sudden":           suddenLoad(false),
@@ -45,11 +48,16 @@ var scenarios = map[string]func(context.Context, *rig) error{
 	"kestrel":          strictKestrel.run,
 	"kestrel-eased":    easedKestrel.run,
 	"kestrel-crew":     fromOneCrew(kestrelCrew),
+	"kestrel-small":    smallFailures.run,
+	"kestrel-starved":  smallStarved.run,
+	"kestrel-narrow":   smallNarrow.run,
 	"logins":           manyLogins,
+	"noisy-neighbour":  noisyNeighbour,
 	"compaction":       compactedTable,
 	"soak":             soak,
 	"quiet-bill":       quietBill,
 	"hundredfold":      hundredfold,
+	"heirs":            heirs,
 	"owner-kill":       fromOneCrew(ownerKilled),
 	"owner-freeze":     fromOneCrew(ownerFrozen),
 	"join-return-stop": fromOneCrew(joinReturnStop),
@@ -107,6 +115,11 @@ func run(ctx context.Context) error {
 	pflag.StringVar(&r.logDir, "log-dir", ".cache/scale", "where each cluster leaves a folder with its processes' output")
 	pflag.IntSliceVar(&r.sizes, "sizes", nil, `the clusters that "nodes", "linear" and "kestrel" try, the MiB of a node in "store-away", the clients of "logins" or the partitions of "compaction", in place of their own`)
 	pflag.DurationVar(&r.soakTime, "soak-time", time.Hour, `how long "soak" lasts; it runs only when it is named`)
+	pflag.Uint64Var(&r.seed, "seed", 1, `the times and victims of the faults in "kestrel-small", "kestrel-starved" and "kestrel-narrow"`)
+	pflag.IntVar(&r.zones.count, "zones", 0, `deal the nodes and readers of those three into so many zones, and count the bytes between them`)
+	pflag.BoolVar(&r.zones.producersInside, "producers-inside", false, `deal the producers into the zones too`)
+	pflag.BoolVar(&r.zones.loseOne, "lose-zone", false, `in place of their failures, cut off all nodes of the zone that the seed picks`)
+	pflag.BoolVar(&r.door, "door", false, `send the clients of "overload", "reconnect", "sudden", "store-away" and "logins" through a door`)
 	pflag.BoolVar(&r.verbose, "verbose", false, "show each second of a load, and its whole report")
 	pflag.StringArrayVar(&r.overrides, "set", nil, "change a field of a scenario's workload, as FIELD=VALUE")
 	pflag.StringVar(&r.role, "role", "", `the only node that the "slow" scenarios strike: owner, member or one-of-five; the only limit that "overload" meets: requests, bytes or links; or the only trouble of "slow-for-all"`)
@@ -114,6 +127,9 @@ func run(ctx context.Context) error {
 	pflag.Parse()
 	if !slices.Contains([]string{"", "default", "each"}, r.onlyLanes) {
 		return errors.New("--lanes is default or each")
+	}
+	if (r.zones.loseOne || r.zones.producersInside) && r.zones.count <= 0 {
+		return errors.New("--lose-zone and --producers-inside need --zones")
 	}
 	names, all := pflag.Args(), slices.Sorted(maps.Keys(scenarios))
 	if len(names) == 0 {

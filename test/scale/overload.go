@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math"
 	"net"
+	"net/netip"
 	"os"
 	"runtime"
 	"slices"
@@ -15,21 +16,28 @@ import (
 
 	"github.com/prometheus/procfs"
 
+	"driftlog/internal/door"
 	"driftlog/internal/tools/bench"
 	"driftlog/internal/tools/localcluster"
+	"driftlog/internal/tools/localstore"
 	"driftlog/test/chaos/network"
 )
 
-// Both scenarios first find what a small cluster can carry, by raising the load until it falls behind.
+// These scenarios first find what a small cluster can carry, by raising the load until it falls behind.
 // Then they try a new one.
 
 const (
 	// Throughput is judged over spanSeconds at a time. It must be keptShare of the best, unless less was wanted.
 	spanSeconds, keptShare = 5, 0.8
 	// recoverySeconds after the backlog has cleared, every second's ack p99 must be within recoveredRise of the quiet one.
-	recoverySeconds, recoveredRise = 10, 1.5
+	// The run must go on for watchedSeconds after the backlog.
+	recoverySeconds, watchedSeconds, recoveredRise = 5, 10, 1.5
+	// Readers may be readSeconds behind the acks.
+	readSeconds = 2
 	// calmSeconds come before the trouble.
 	calmSeconds = 8
+	// takeoverSeconds after a kill or an outage are the fault's, and are not judged.
+	takeoverSeconds = 3
 	// climbTime is how long the load would take to reach a limit's ceiling.
 	climbTime = 60 * time.Second
 	// linkBytesPerSecond is each way, for all of a node's connections.
@@ -43,13 +51,15 @@ type limit struct {
 	start func(context.Context, *rig) (brokers []string, err error)
 	// ceiling is a rate that it cannot carry.
 	ceiling float64
-	load    []string
+	// throughDoor changes the load to what one door can carry with 20,000 open files.
+	load, throughDoor []string
 }
 
 var limits = []limit{
-	{"requests", onOneCore, 120_000, []string{"producers=4000", "light.producers=3980", "linger=0s", "event_bytes=100", "partitions=16", "groups=1"}},
-	{"bytes", onOneCore, 300_000, []string{"producers=32", "partitions=64", "groups=4"}},
-	{"links", onNarrowLinks, 100_000, []string{"producers=32", "partitions=64", "groups=1"}},
+	{"requests", onOneCore, 120_000, []string{"producers=4000", "light.producers=3980", "linger=0s", "event_bytes=100", "partitions=16", "groups=1"},
+		[]string{"producers=2000", "light.producers=1990"}},
+	{"bytes", onOneCore, 300_000, []string{"producers=32", "partitions=64", "groups=4"}, nil},
+	{"links", onNarrowLinks, 100_000, []string{"producers=32", "partitions=64", "groups=1"}, nil},
 }
 
 // onOneCore has three nodes share one, so that the generator can offer twice what they take.
@@ -64,7 +74,7 @@ func onOneCore(ctx context.Context, r *rig) (brokers []string, err error) {
 		return nil, err
 	}
 	runtime.GOMAXPROCS(generatorCores)
-	return r.Brokers(), localcluster.PinSelf(allowed[2:])
+	return r.Seeds(), localcluster.PinSelf(allowed[2:])
 }
 
 func onNarrowLinks(ctx context.Context, r *rig) (brokers []string, err error) {
@@ -79,24 +89,25 @@ func onNarrowLinks(ctx context.Context, r *rig) (brokers []string, err error) {
 // hastyClients keep the scenarios' usual settings, and so time out after about a second. Like stockClients, they keep their whole backlog.
 var hastyClients = []string{"max_buffered_mib=32768"}
 
-// overload offers so many times what the cluster can carry for 20 s, and a quarter of it before and after.
-func overload(clients []string, floods ...float64) func(context.Context, *rig) error {
+// overload offers so many times what the cluster can carry for 20 s, and a quarter of it before and after. strike may be nil.
+func overload(clients []string, strike func(context.Context, *rig) error, floods ...float64) func(context.Context, *rig) error {
 	return func(ctx context.Context, r *rig) (err error) {
 		times := floods
 		if len(r.floods) > 0 {
 			times = r.floods
 		}
 		for _, l := range limits {
-			if r.role == "" || r.role == l.name {
+			// A door would get round the proxies that make links narrow.
+			if (r.role == "" || r.role == l.name) && !(r.door && l.name == "links") {
 				l.load = slices.Concat(l.load, clients)
-				err = errors.Join(err, r.flood(ctx, l, times))
+				err = errors.Join(err, r.flood(ctx, l, times, strike))
 			}
 		}
 		return err
 	}
 }
 
-func (r *rig) flood(ctx context.Context, l limit, floods []float64) error {
+func (r *rig) flood(ctx context.Context, l limit, floods []float64, strike func(context.Context, *rig) error) error {
 	const floodSeconds, calmShare = 20, 0.25
 	best, err := r.bestThroughput(ctx, l)
 	if err != nil {
@@ -107,14 +118,57 @@ func (r *rig) flood(ctx context.Context, l limit, floods []float64) error {
 		l.name = fmt.Sprint(l.name, " x", times)
 		// At keptShare, the backlog of twice the capacity takes 44 s to clear.
 		clearSeconds := int(math.Ceil(floodSeconds * (times - keptShare) / (keptShare - calmShare)))
-		failure := r.tryTrouble(ctx, l, best, nil, fmt.Sprint("rate=", calmShare*best),
+		failure := r.tryTrouble(ctx, l, best, strike, fmt.Sprint("rate=", calmShare*best),
 			fmt.Sprintf("burst={rate: %f, at: %ds, for: %ds}", times*best, calmSeconds, floodSeconds),
-			fmt.Sprintf("duration=%ds", calmSeconds+floodSeconds+clearSeconds+recoverySeconds+3))
+			fmt.Sprintf("duration=%ds", calmSeconds+floodSeconds+clearSeconds+watchedSeconds+3))
 		if failure != nil {
 			err = errors.Join(err, fmt.Errorf("%s: %w", l.name, failure))
 		}
 	}
 	return err
+}
+
+// A trouble is what a cluster has gone through, until some second of its load.
+type trouble struct{ takeovers, spells, until int }
+
+func (r *rig) troubles() trouble {
+	return trouble{takeovers: r.logged(takeoverLogged) - r.logged(laneOpened), spells: r.logged(spellLogged)}
+}
+
+// killAnOwner strikes five seconds into a flood, and starts the node again.
+func killAnOwner(window context.Context, r *rig) error {
+	sleep(window, (calmSeconds+spanSeconds)*time.Second)
+	for _, node := range r.Running() {
+		if lanes := scrape(node).sum("driftlog_lanes_owned"); lanes > 0 {
+			node.Kill()
+			// Its lanes change hands once for that, and may once more when it is back.
+			r.struck = trouble{takeovers: 2 * int(lanes), until: calmSeconds + spanSeconds + takeoverSeconds}
+			return node.Restart(window)
+		}
+	}
+	return errors.New("no node owns a lane")
+}
+
+// afterAnOutage has the store hang under half of what the cluster can carry. The rush that follows is judged.
+func afterAnOutage(ctx context.Context, r *rig) error {
+	const busy, awaySeconds = 0.5, 15
+	l := limits[0]
+	l.load = slices.Concat(l.load, stockClients)
+	best, err := r.bestThroughput(ctx, l)
+	if err != nil {
+		return err
+	}
+	hang := func(window context.Context, r *rig) error {
+		sleep(window, calmSeconds*time.Second)
+		err := r.Admin.SetFaults(ctx, "", localstore.Faults{Outage: localstore.Hang})
+		sleep(window, awaySeconds*time.Second)
+		err = errors.Join(err, r.Admin.Heal(ctx))
+		sleep(window, takeoverSeconds*time.Second)
+		r.struck = r.troubles()
+		r.struck.until = calmSeconds + awaySeconds + takeoverSeconds
+		return err
+	}
+	return r.tryTrouble(ctx, l, best, hang, fmt.Sprint("rate=", busy*best), fmt.Sprintf("duration=%ds", calmSeconds+3*awaySeconds+watchedSeconds))
 }
 
 // reconnect breaks every client's connections at once, in a cluster that has little to spare.
@@ -127,14 +181,26 @@ func reconnect(clients []string) func(context.Context, *rig) error {
 		if err != nil {
 			return err
 		}
-		cut := func(window context.Context) error {
+		cut := func(window context.Context, r *rig) error {
 			sleep(window, calmSeconds*time.Second)
-			broken, err := breakConnections(r.Brokers())
+			broken, err := breakConnections(r.clientAddresses())
 			r.printf("broke %d connections", broken)
 			return err
 		}
 		return r.tryTrouble(ctx, l, best, cut, fmt.Sprint("rate=", busy*best), fmt.Sprintf("duration=%ds", calmSeconds+30))
 	}
+}
+
+// clientAddresses are all that a client may dial.
+func (r *rig) clientAddresses() []string {
+	addresses := r.Brokers()
+	for _, d := range r.Doors() {
+		first := netip.MustParseAddrPort(d.KafkaAddr)
+		for port := range uint16(door.Ports) {
+			addresses = append(addresses, netip.AddrPortFrom(first.Addr(), first.Port()+port).String())
+		}
+	}
+	return addresses
 }
 
 // breakConnections shuts down this process's sockets that lead to some addresses.
@@ -160,7 +226,10 @@ func (r *rig) onCluster(ctx context.Context, l limit, target bench.Target, ended
 	defer localcluster.PinSelf(localcluster.AllowedCores())
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(0))
 	bench.SpareTheCollector()
-	w, err := bench.LoadWorkload("baseline", slices.Concat(shortTimeouts, l.load, []string{"topic_config.retention.ms=600000"}, changes, r.overrides)...)
+	if r.door {
+		l.load = slices.Concat(l.load, l.throughDoor)
+	}
+	w, err := loadWorkload("baseline", slices.Concat(shortTimeouts, l.load, []string{"topic_config.retention.ms=600000"}, changes, r.overrides)...)
 	if err != nil {
 		return nil, err
 	}
@@ -216,19 +285,24 @@ func meanAcked(span []bench.Second) (mean float64) {
 }
 
 // tryTrouble takes a load whose trouble begins after calmSeconds.
-func (r *rig) tryTrouble(ctx context.Context, l limit, best float64, disturb func(context.Context) error, changes ...string) error {
+func (r *rig) tryTrouble(ctx context.Context, l limit, best float64, strike func(context.Context, *rig) error, changes ...string) error {
 	var seconds []bench.Second
-	target := bench.Target{Disturb: disturb, EachSecond: func(s bench.Second) { seconds = append(seconds, s) }}
+	target := bench.Target{EachSecond: func(s bench.Second) { seconds = append(seconds, s) }}
+	if r.struck = (trouble{}); strike != nil {
+		target.Disturb = func(window context.Context) error { return strike(window, r) }
+	}
 	report, err := r.onCluster(ctx, l, target, func() {
 		residentMiB := r.mostResidentMiB()
-		takeovers, spells := r.logged(takeoverLogged)-r.logged(laneOpened), r.logged(spellLogged)
-		r.target(takeovers+spells == 0 && residentMiB <= overloadedMiB, fmt.Sprint("none, within ", overloadedMiB),
-			"%s: %d takeovers and %d spells of being unfit; a node took %.0f MiB at most", l.name, takeovers, spells, residentMiB)
+		met := r.troubles()
+		r.target(met.takeovers <= r.struck.takeovers && met.spells <= r.struck.spells && residentMiB <= overloadedMiB, fmt.Sprint("none for the load, within ", overloadedMiB),
+			"%s: %d takeovers and %d spells of being unfit; a node took %.0f MiB at most", l.name, met.takeovers, met.spells, residentMiB)
 	}, changes...)
 	if err != nil {
 		return err
 	}
 	r.judgeThroughput(l.name, best, seconds)
+	behind := secondsBehind(seconds, r.struck.until)
+	r.target(behind <= readSeconds, "2 s", "%s: readers were up to %.1f s behind the acks", l.name, behind)
 	r.judgeRecovery(l.name, seconds)
 	r.printf("%s: producers met %v", l.name, report.Setbacks)
 	return report.Err()
@@ -246,12 +320,31 @@ func (r *rig) mostResidentMiB() (most float64) {
 
 func (r *rig) judgeThroughput(name string, best float64, seconds []bench.Second) {
 	kept := 1.0
-	for end := calmSeconds + spanSeconds; end <= len(seconds); end++ {
+	for end := max(calmSeconds, r.struck.until) + spanSeconds; end <= len(seconds); end++ {
 		acked := meanAcked(seconds[end-spanSeconds : end])
 		wanted := acked + float64(seconds[end-1].Waiting)/spanSeconds
 		kept = min(kept, acked/min(best, wanted))
 	}
 	r.target(kept >= keptShare, "80%", "%s: in its worst %d s it kept %.0f%% of its best throughput, or of what was wanted", name, spanSeconds, 100*kept)
+}
+
+// secondsBehind is the longest that the mean group took to have read as many events as had been acknowledged, counting from some second.
+// The calm shows how many groups there are.
+func secondsBehind(seconds []bench.Second, from int) (most float64) {
+	var acked, read, unread float64
+	for _, s := range seconds[:calmSeconds] {
+		acked, read = acked+s.AckedPerSecond, read+s.ReadPerSecond
+	}
+	groups := max(math.Round(read/acked), 1)
+	for i, s := range seconds {
+		unread += s.AckedPerSecond - s.ReadPerSecond/groups
+		behind := 0.0
+		for back, left := i, unread; back >= from && left > 0; back-- {
+			behind, left = behind+min(left/seconds[back].AckedPerSecond, 1), left-seconds[back].AckedPerSecond
+		}
+		most = max(most, behind)
+	}
+	return most
 }
 
 // judgeRecovery takes the backlog as cleared once less than a second of it is left for good.
@@ -270,6 +363,6 @@ func (r *rig) judgeRecovery(name string, seconds []bench.Second) {
 			recovered = i + 1
 		}
 	}
-	r.target(recovered <= cleared+recoverySeconds && cleared+recoverySeconds < len(seconds)-calmSeconds, "within 10 s of that",
+	r.target(recovered <= cleared+recoverySeconds && cleared+watchedSeconds < len(seconds)-calmSeconds, "within 5 s of that",
 		"%s: the backlog had cleared after %d s, and ack p99 was back within 1.5 times %.0f ms after %d s", name, cleared, quiet, recovered)
 }

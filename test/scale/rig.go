@@ -42,9 +42,12 @@ type rig struct {
 	laneEach                 bool     // every cluster is started with aLaneEach
 	env                      []string // for every node
 	sizes                    []int
+	seed                     uint64
+	zones                    zones
 	soakTime                 time.Duration
 	overrides                []string
-	verbose                  bool
+	verbose, door            bool
+	struck                   trouble // by a fault, which the load is not blamed for
 	misses                   *misses // which copies of a rig share
 
 	*localcluster.Cluster
@@ -95,7 +98,7 @@ func (r *rig) startStore(ctx context.Context, storeCores []int, options localclu
 		options.Flags = append(slices.Clip(options.Flags), aLaneEach)
 	}
 	r.Cluster, err = localcluster.Start(ctx, localcluster.Config{
-		Binary: r.binary, Dir: dir, InMemory: true, Latency: localstore.DefaultLatency,
+		Binary: r.binary, Dir: dir, InMemory: true, Latency: localstore.DefaultLatency, Door: r.door,
 		Node: options, Store: localcluster.Options{CPUs: storeCores},
 	})
 	return err
@@ -117,7 +120,14 @@ func (r *rig) startNodes(ctx context.Context) (err error) {
 	r.admin = kadm.NewClient(r.client)
 	nodes := len(r.Nodes())
 	_, err = await(ctx, patience, func() bool { return r.sum("driftlog_members") == float64(nodes*nodes) })
-	return err
+	if err != nil || !r.door {
+		return err
+	}
+	door, err := r.NewDoor(0)
+	if err != nil {
+		return err
+	}
+	return door.Restart(ctx)
 }
 
 func (r *rig) stop() {
@@ -174,11 +184,11 @@ func onePerPartition(partitions int) (records []*kgo.Record) {
 
 // bench runs the baseline workload, with changes, and calls disturb as its measured window opens.
 func (r *rig) bench(ctx context.Context, disturb func(context.Context) error, changes ...string) (*bench.Report, error) {
-	w, err := bench.LoadWorkload("baseline", slices.Concat(shortTimeouts, changes, r.overrides)...)
+	w, err := loadWorkload("baseline", slices.Concat(shortTimeouts, changes, r.overrides)...)
 	if err != nil {
 		return nil, err
 	}
-	target := bench.Target{Brokers: r.Brokers(), Disturb: disturb}
+	target := bench.Target{Brokers: r.Seeds(), Disturb: disturb}
 	for _, node := range r.Running() {
 		target.Meters = append(target.Meters, bench.MetricsMeter(node.HTTPAddr))
 	}
@@ -294,4 +304,9 @@ func atRate(ctx context.Context, perSecond int, step func()) {
 			step()
 		}
 	}
+}
+
+// loadWorkload has events that do not compress, so that a load's bytes are the same in every buffer, link and object.
+func loadWorkload(name string, changes ...string) (bench.Workload, error) {
+	return bench.LoadWorkload(name, append([]string{"events=random"}, changes...)...)
 }

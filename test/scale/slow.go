@@ -85,7 +85,7 @@ func (r *rig) slowOne(ctx context.Context, role slowRole, strike slowness) error
 	if err != nil {
 		return err
 	}
-	w, err := bench.LoadWorkload("baseline", shortTimeouts[0], "rate=10000", "producers=16", "partitions=128", fmt.Sprint("duration=", slowAfter+slowFor+soundFor))
+	w, err := loadWorkload("baseline", shortTimeouts[0], "rate=10000", "producers=16", "partitions=128", fmt.Sprint("duration=", slowAfter+slowFor+soundFor))
 	if err != nil {
 		return err
 	}

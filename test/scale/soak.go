@@ -34,6 +34,12 @@ func soak(ctx context.Context, r *rig) error {
 	if err := r.createTopic(ctx, soakPartitions); err != nil {
 		return err
 	}
+	if err := r.administer(func(admin *kadm.Client) error { // or deleted topics would level off only after a day
+		_, err := admin.AlterBrokerConfigs(ctx, []kadm.AlterConfig{{Name: "trash.retention.ms", Value: new("60000")}})
+		return err
+	}); err != nil {
+		return err
+	}
 	soaking, stop := context.WithTimeout(ctx, r.soakTime)
 	defer stop()
 	errands := []*errand{

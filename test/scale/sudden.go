@@ -15,6 +15,7 @@ import (
 	"driftlog/internal/tools/bench"
 	"driftlog/internal/tools/localcluster"
 	"driftlog/internal/tools/localstore"
+	"driftlog/test/known"
 )
 
 // These scenarios have what a user has: default settings, stock timeouts, no ramp and no warm-up.
@@ -38,10 +39,10 @@ type ordeal struct {
 func (r *rig) try(ctx context.Context, target bench.Target, changes ...string) (t ordeal, err error) {
 	bench.SpareTheCollector()
 	usual := []string{"warmup=0s", "duration=60s", "max_drain=2m", "topic_config.retention.ms=600000"}
-	if t.Workload, err = bench.LoadWorkload("baseline", slices.Concat(stockClients, usual, changes, r.overrides)...); err != nil {
+	if t.Workload, err = loadWorkload("baseline", slices.Concat(stockClients, usual, changes, r.overrides)...); err != nil {
 		return t, err
 	}
-	target.Brokers, target.EachSecond = r.Brokers(), func(s bench.Second) { t.seconds = append(t.seconds, s) }
+	target.Brokers, target.EachSecond = r.Seeds(), func(s bench.Second) { t.seconds = append(t.seconds, s) }
 	if r.nodeBinary != "" && r.nodeBinary == r.oldBinary {
 		// A node of 0.1 hangs up on clients until it is ready, and stock franz-go then drops its events. That would flatter 0.1.
 		target.Security = append(target.Security, kgo.AlwaysRetryEOF())
@@ -195,7 +196,11 @@ func (r *rig) outlastStore(ctx context.Context, memoryMiB int) (clearedAfter flo
 	r.printOrdeal(t)
 	residentMiB = max(residentMiB, r.mostResidentMiB())
 	clearedAfter = secondsToClear(t.seconds[min(len(t.seconds), int((calm+away).Seconds())):], t.Rate)
-	r.target(residentMiB <= float64(memoryMiB), fmt.Sprint(memoryMiB), "the backlog had cleared %.0f s after the store was back; a node took %.0f MiB at most", clearedAfter, residentMiB)
+	took, within := fmt.Sprintf("a node took %.0f MiB at most", residentMiB), residentMiB <= float64(memoryMiB)
+	if !within && memoryMiB <= 256 {
+		took = known.Beside(took, "memory-after-an-outage")
+	}
+	r.target(within, fmt.Sprint(memoryMiB), "the backlog had cleared %.0f s after the store was back; %s", clearedAfter, took)
 	if exited := len(r.Nodes()) - len(r.Running()); exited > 0 {
 		err = fmt.Errorf("%d nodes exited", exited)
 	}

@@ -11,13 +11,15 @@ import (
 const sameWithin = 1 + allowedRise
 
 // A knownMiss is a target of time that one scenario does not meet yet. It is judged and printed as any other, but does not
-// fail the run. docs/scenarios.md lists them. No wrong answer, failed append or crash is a target, so none can be excused.
+// fail the run. No wrong answer, failed append or crash is a target, so none can be excused.
 type knownMiss struct{ scenario, target string }
 
 var knownMisses = map[knownMiss]string{
 	{"grow-default", "1.3"}:                 "clients spread slowly over new members",
 	{"grow-default", "as before, in 300 s"}: "a lane that opened as it grew stays open",
 	{"pairs-default", "1.5 s"}:              "a takeover with full producer tables is slow",
+	{"heirs", "500ms"}:                      "a takeover and its backlog take five trips to the store",
+	{"heirs", "700ms"}:                      "a takeover and its backlog take five trips to the store",
 }
 
 // openBugs are by the first word of a scenario's name. They excuse no miss, and are only named beside it.

@@ -48,8 +48,9 @@ func (w *world) administer() {
 
 // planChange returns nil to leave a topic as it is.
 func (n *node) planChange(name string) catalog.Plan {
-	topic, retention := n.TopicByName(name), n.withCleaning(n.someRetention())
+	topic, retention := n.TopicByName(name), n.withCodec(n.withCleaning(n.someRetention()))
 	switch {
+	case topic == nil && n.sparesName(name):
 	case topic == nil:
 		history := must(n.catalog.LookBack(background, name, n.view().PlacedSlots))
 		placed, slots := history.Placed(n.view().PlacedSlots), n.catalog.Snapshot()

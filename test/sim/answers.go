@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"driftlog/internal/batch"
 	"driftlog/internal/batch/batchtest"
 	"driftlog/internal/format"
 	"driftlog/internal/log/archive"
@@ -161,7 +162,7 @@ func (q question) judgeNoneSince(timestamp, upTo int64) {
 
 // timestampAt knows that a producer's events are a millisecond apart.
 func (l *log) timestampAt(offset int64) int64 {
-	b := l.from(offset)[0]
+	b := batch.First(batch.From(l.from(offset)[0].sent, offset))
 	return b.MaxTimestamp() - (b.NextOffset() - 1 - offset)
 }
 

@@ -29,7 +29,7 @@ func (w *world) audit() (report *verify.Report, states []*fold.State) {
 		states = append(states, follower.State())
 	}
 	states = w.finishMoves(states)
-	for _, p := range w.truth.partitions() {
+	for _, p := range w.truth.keptPartitions() {
 		w.auditPartition(p, states)
 	}
 	for _, c := range w.groups {
@@ -92,7 +92,7 @@ func (w *world) auditPartition(p format.Partition, states []*fold.State) {
 		}
 		holders++
 		reader, next := readerOf(archive.Index{Client: w.bucket, Cache: archive.NewIndexCache(0)}, state, p), l.start
-		err := reader.read(l.start, l.end, func(data []byte, _ bool) { next = w.truth.shown(p, next, data) })
+		err := reader.read(l.start, l.end, func(data []byte, _ bool) { next = w.truth.kept(p, next, data) })
 		if err != nil || next != l.end || reader.state.Start != l.start || reader.state.End != l.end {
 			w.failf("lost events: %v holds offsets %d to %d, but the bucket has %d to %d and gives them up to %d: %v",
 				p, l.start, l.end, reader.state.Start, reader.state.End, next, err)
@@ -121,8 +121,8 @@ func (w *world) garbage() string {
 			return leftover
 		}
 	}
-	for _, p := range w.truth.partitions() {
-		l, settings := w.truth.log(p), w.truth.catalog.TopicByID(p.Topic).Settings
+	for _, p := range w.truth.keptPartitions() {
+		l, settings := w.truth.log(p), w.truth.catalog.Kept(p.Topic).Settings
 		if settings.Deletes && settings.RetentionMillis >= 0 && l.start < l.end {
 			return fmt.Sprintf("%v keeps offsets %d to %d beyond %v", p, l.start, l.end, time.Duration(settings.RetentionMillis)*ms)
 		}

@@ -26,7 +26,12 @@ type object struct {
 	modified time.Time
 }
 
-func (b *bucket) Time() time.Time { return dayOne.Add(b.now).Truncate(time.Second) }
+func (b *bucket) Time() time.Time {
+	if b.copies != nil {
+		return clockZero.Add(b.now).Truncate(time.Second) // a recovery compares nodes' dates with the store's
+	}
+	return dayOne.Add(b.now).Truncate(time.Second)
+}
 
 func (b *bucket) Start(_ context.Context, r store.Request) store.Pending {
 	call := store.Call{Request: r}
@@ -71,6 +76,7 @@ func (b *bucket) put(key string, data []byte) {
 		b.keys = slices.Insert(b.keys, i, key)
 	}
 	b.objects[key] = object{data, b.Time()}
+	b.copies.note(b.now, key, data)
 	b.truth.landed(key, data)
 }
 
@@ -93,6 +99,7 @@ func (b *bucket) delete(keys []string) {
 			b.tracef("store deletes %s", key)
 			b.keys = slices.Delete(b.keys, i, i+1)
 			delete(b.objects, key)
+			b.copies.note(b.now, key, nil)
 			b.truth.deleted(key)
 		}
 	}

@@ -26,6 +26,8 @@ const (
 	// stockTimeout is a request's, for a client with no settings.
 	stockTimeout = 30 * time.Second
 	floodFor     = 20 * time.Second
+	// After idleFor with no client, a node cannot tell clients that have finished from clients that are cut off.
+	idleFor = 3500*time.Millisecond - cluster.TickInterval
 )
 
 // A capacity is the same for all nodes. The zero capacity has no limit.
@@ -126,9 +128,13 @@ func (w *world) flood(times float64) {
 	spare := slices.DeleteFunc(slices.Clone(w.nodes), func(n *node) bool {
 		return w.scenario.demand.laneLoad != 0 || !n.view().Self.Seat.Serving || n.ownsPartitions()
 	})
-	before, quiet := w.roles(spare), w.scenario
+	idle := map[*node]bool{}
+	before, quiet := w.roles(spare, idle), w.scenario
 	watch := func() string {
-		if now := w.roles(spare); now != before {
+		for _, n := range w.nodes {
+			idle[n] = idle[n] || n.clock()-n.askedAt >= idleFor && !(w.loaded && slices.Contains(spare, n))
+		}
+		if now := w.roles(spare, idle); now != before {
 			w.failf("overload has changed\n\t%s to\n\t%s", before, now)
 		}
 		return ""
@@ -149,11 +155,12 @@ func (w *world) flood(times float64) {
 
 // roles is all that overload is to leave as it is. With a lane a node, one of the spare members may be
 // given partitions to even the load, and then serves clients as their owner.
-func (w *world) roles(spare []*node) (roles string) {
+// A node may leave the maps only if it has been idle, and a spare member only once the load has ended. See journal/bugs/idle-after-a-flood.md.
+func (w *world) roles(spare []*node, idle map[*node]bool) (roles string) {
 	for _, n := range w.nodes {
 		self := n.view().Self
-		promoted := slices.Contains(spare, n) && n.ownsPartitions() && !self.Unvisited
-		roles += fmt.Sprintf("%v is %v, serves in its seat: %v; ", n, self.Condition, self.Seat.Serving || promoted)
+		promoted := slices.Contains(spare, n) && n.ownsPartitions()
+		roles += fmt.Sprintf("%v is %v, serves in its seat: %v, is in the maps: %v; ", n, self.Condition, self.Seat.Serving || promoted, !self.Unvisited || idle[n])
 	}
 	return fmt.Sprintf("%s%d epochs", roles, len(w.bucket.under(format.EpochsPrefix)))
 }

@@ -70,6 +70,7 @@ func (t *ownership) recall(r *producers.Recall) {
 	}
 	if t.count(logSearched, r.Consult(read)) {
 		t.chores.Search(t.ctx, r)
+		t.count(mergedRetryFound, r.Finding == producers.Original && len(t.truth.log(r.Partition).from(r.Offset)[0].rows) > 0)
 	}
 	t.step(func(o *lane.Owner) { o.Recalled(r) })
 }

@@ -69,6 +69,19 @@ func (w *world) reachPath(path string, reached bool) bool {
 
 // RunCompaction simulates a cluster in which most topics are compacted. One seed in three has transactions too.
 func RunCompaction(seed uint64, trace io.Writer) (CompactionCoverage, error) {
+	w, play := drawCompaction(seed, trace)
+	c := w.compaction
+	_, err := w.run(seed, play)
+	if err == nil && seed%policyShare == 1 {
+		return c.reached, runUnheardPolicy(seed, trace, c.reached)
+	}
+	if err != nil {
+		err = fmt.Errorf("%w\n\t%d keys, %+v", err, c.keys, c.room)
+	}
+	return c.reached, err
+}
+
+func drawCompaction(seed uint64, trace io.Writer) (*world, func()) {
 	const stream = 17
 	w := &world{Rand: rand.New(rand.NewPCG(seed, stream)), tracer: trace, faulty: true, loaded: true}
 	w.scenario = w.drawScenario()
@@ -89,14 +102,7 @@ func RunCompaction(seed uint64, trace io.Writer) (CompactionCoverage, error) {
 		room: archive.Room{MapBytes: oneOf[int64](w, 250, 1<<20), PackBytes: oneOf[int64](w, 150, 500, 1<<20), ReadBytes: oneOf[int64](w, 400, 1<<20)},
 	}
 	w.compaction = c
-	_, err := w.run(seed, play)
-	if err == nil && seed%policyShare == 1 {
-		return c.reached, runUnheardPolicy(seed, trace, c.reached)
-	}
-	if err != nil {
-		err = fmt.Errorf("%w\n\t%d keys, %+v", err, c.keys, c.room)
-	}
-	return c.reached, err
+	return w, play
 }
 
 // One seed in policyShare has a second, short run, which is aimed at a race that chance does not reach.

@@ -38,7 +38,7 @@ func (e *trueEvent) isTombstone() bool { return e.Key != nil && e.Value == nil }
 func eventsOf(b batch.Batch) (events []trueEvent) {
 	var decoded kmsg.RecordBatch
 	_ = must(0, decoded.ReadFrom(b))
-	for rest := decoded.Records; len(rest) > 0; {
+	for rest := inflated(b); len(rest) > 0; {
 		length, size := binary.Varint(rest)
 		var r kmsg.Record
 		_, rest = must(0, r.ReadFrom(rest[:size+int(length)])), rest[size+int(length):]
@@ -229,9 +229,9 @@ func (w *world) uncleaned() string {
 	if hints := w.bucket.under(format.SparsePrefix); w.compaction != nil && len(hints) > 0 {
 		return hints[0].Key + " is still there"
 	}
-	for _, p := range w.truth.partitions() {
+	for _, p := range w.truth.keptPartitions() {
 		l, seen := w.truth.log(p), map[string]bool{}
-		if !w.truth.catalog.TopicByID(p.Topic).Settings.Cleaning.On {
+		if !w.truth.catalog.Kept(p.Topic).Settings.Cleaning.On {
 			continue
 		} else if l.asSent() < l.end {
 			return fmt.Sprintf("%v is cleaned up to %d of %d", p, l.asSent(), l.end)

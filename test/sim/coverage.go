@@ -49,6 +49,10 @@ const (
 	unfitNodeReplaced
 	nodeSlow
 	slowNodeReplaced
+	batchesMerged
+	mergedBatchCompressed
+	mergeOutlivesEpoch
+	mergedRetryFound
 	packed
 	packsMerged
 	packsRewritten
@@ -119,6 +123,7 @@ const (
 	replicaAheadOfOwner
 	feedAwaited
 	bodyFed
+	bodyBorrowed
 	bodyNotFed
 	readerSentBack
 	rarePaths
@@ -171,6 +176,10 @@ var PathNames = [rarePaths]string{
 	unfitNodeReplaced:     "a calm cluster does without an unfit node",
 	nodeSlow:              "a node finds itself slow",
 	slowNodeReplaced:      "a calm cluster does without a slow owner",
+	batchesMerged:         "batches are merged",
+	mergedBatchCompressed: "a flush compresses a batch",
+	mergeOutlivesEpoch:    "an epoch ends while a flush is merged",
+	mergedRetryFound:      "a search finds its batch in a merged one",
 	packed:                "segments are packed",
 	packsMerged:           "packs are merged",
 	packsRewritten:        "a sparse pack is rewritten",
@@ -227,7 +236,7 @@ var PathNames = [rarePaths]string{
 	lanesStale:            "no checkpoint can be written for long",
 	oneNodeLeft:           "one node is left, and can put nothing",
 	appendsThrottled:      "appends wait for room",
-	flushPaired:           "a flush is put as a pair",
+	flushPaired:           "a flush is put with copies",
 	outOfRangeConfirmed:   "an offset is out of range",
 	outOfRangeWithdrawn:   "an offset only seemed out of range",
 	timeFound:             "an event is found by its time",
@@ -241,6 +250,7 @@ var PathNames = [rarePaths]string{
 	replicaAheadOfOwner:   "an owner serves from its replica",
 	feedAwaited:           "a reader ahead of a replica waits for the feed",
 	bodyFed:               "a body is fed",
+	bodyBorrowed:          "a replica gets a body from a mate",
 	bodyNotFed:            "a replica reads a body from the store",
 	readerSentBack:        "a consumer is refused, and asks for its map",
 }

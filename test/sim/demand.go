@@ -21,6 +21,8 @@ const ampleLaneLoad = 80 << 20
 type demand struct {
 	// laneLoad is zero for a lane a node.
 	laneLoad int64
+	// carries, if set, is what a lane takes before it is split, and lets it spend two shares.
+	carries int64
 	// firstLanes is zero for a cluster that begins with as many as it may have.
 	firstLanes int
 	// While faults last, the load counts for nothing in a lull, and lanes retire after so long.
@@ -42,6 +44,9 @@ func drawDemand(seed uint64) demand {
 		d.firstLanes = 1
 	}
 	d.clientBytesPerSecond = []int64{200 << 20, 10 << 20, 1 << 20, 16 << 10}[r.IntN(4)]
+	if r.IntN(3) == 0 {
+		d.carries = 4 * d.laneLoad
+	}
 	return d
 }
 
@@ -69,8 +74,9 @@ func (w *world) weightOfLoad() int {
 
 // tellDemand is for each tick.
 func (n *node) tellDemand(local *cluster.Local) {
-	d := n.scenario.demand
-	if local.LaneLoad, local.FirstLanes = d.laneLoad, d.firstLanes; n.faulty {
+	d, v := n.scenario.demand, n.view()
+	n.budget.Allow(v.Shares, v.OwnLanes)
+	if local.LaneLoad, local.FirstLanes, local.Carries = d.laneLoad, d.firstLanes, d.carries; n.faulty {
 		local.RetireAfter = d.retireAfter
 	}
 }

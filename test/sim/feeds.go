@@ -11,6 +11,7 @@ import (
 	"driftlog/internal/cluster/routing"
 	"driftlog/internal/format"
 	"driftlog/internal/log/chain"
+	"driftlog/internal/log/fold"
 	"driftlog/internal/log/lane"
 	"driftlog/internal/serve/feed"
 )
@@ -54,7 +55,7 @@ func (d *replicaDriver) followOwner(turn int, route routing.Route) {
 	if owner == nil || owner.id != route.Owner.ID || owner.ownerships[d.Lane] == nil {
 		return
 	}
-	s := &stream{replica: d, owner: owner.ownerships[d.Lane], heardAt: n.clock()}
+	s := &stream{Supply: feed.Supply{To: n.id, Far: format.CrossesZones(n.view().Self.Zone, route.Owner.Zone)}, replica: d, owner: owner.ownerships[d.Lane], heardAt: n.clock()}
 	s.carry(&s.toOwner, n, owner, s.open)
 	for d.Opened(); d.turn == turn && !s.closed && !owner.dead && n.clock()-s.heardAt < feedSilence; n.wait(links.PingInterval, &d.askNow) {
 		if feed.Superseded(route, n.view().Lane(d.Lane)) {
@@ -103,7 +104,7 @@ func (s *stream) asked(ask feed.Ask) {
 	if s.owner.wokeSuperseded() {
 		undecided = feed.UnknownAge
 	}
-	if s.Asked(ask, undecided) {
+	if s.Asked(s.owner.clock(), ask, undecided) {
 		s.owner.step(func(o *lane.Owner) {
 			o.Confirm(func(err error) {
 				s.Confirmed(ask.Ticket, err)
@@ -145,6 +146,29 @@ func (s *stream) take(m feed.Message) {
 	} else if err != nil {
 		s.closed = true
 	}
+}
+
+func (t *ownership) deal(c lane.Commit) {
+	var supplies []*feed.Supply
+	t.feed(func(s *stream) { supplies = append(supplies, &s.Supply) })
+	feed.Deal(t.clock(), c, supplies, &t.feeding)
+}
+
+// Borrow is [feed.Mates.Borrow], with a lender that answers at once.
+func (d *replicaDriver) Borrow(load fold.Load, from feed.Lender, done func()) {
+	n := d.node
+	n.spawn(func() {
+		defer done()
+		n.wait(2 * n.peerDelay())
+		for _, mate := range n.nodes {
+			if mate.id == from.Node && mate.listening() && !n.isCut(mate, n) && mate.replicaDrivers[d.Lane] != nil {
+				if body := mate.replicaDrivers[d.Lane].memory.Body(load.Segment); n.count(bodyBorrowed, body != nil) {
+					d.memory.bodies[load.Segment] = body
+				}
+			}
+		}
+		_ = d.memory.Load(load) // it never fails
+	})
 }
 
 // feed gives each of the ownership's streams an event.

@@ -11,13 +11,13 @@ func (w *world) inRange(r *lane.Read) bool {
 	return r.Offset >= 0 && r.Offset <= r.End && !w.missesEvents(r)
 }
 
-// missesEvents reports whether a reader would have got an event between its offset and the start.
+// missesEvents reports whether a reader has an event between its offset and the start, other than an aborted one.
 func (w *world) missesEvents(r *lane.Read) bool {
 	l := w.truth.log(r.Partition)
 	for offset := r.Offset; offset < r.Start; offset++ {
 		if b := l.from(offset)[0]; b.Control() || l.cleanedAway(offset) {
 			continue
-		} else if !r.Committed || !b.Transactional() || w.transactions.writes[b.FirstTimestamp()].part.fate != aborted {
+		} else if !b.Transactional() || w.transactions.writes[b.FirstTimestamp()].part.fate != aborted {
 			return true
 		}
 	}

@@ -160,7 +160,7 @@ func (w *world) spoilOnce() {
 	for end := w.now + shunnedFor; w.now < end; w.runFor(lookInterval) {
 		nascent = nil
 		for _, p := range w.truth.partitions() {
-			if _, placed := witness.view().Places[p]; placed {
+			if _, placed := witness.view().Places.Of(p); placed {
 				placeBy[p] = 0
 			} else if _, seen := placeBy[p]; !seen {
 				placeBy[p] = w.now + readableBound

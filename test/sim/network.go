@@ -41,7 +41,12 @@ type wire struct {
 	closed  bool
 }
 
-func (w *world) isCut(from, to *node) bool { return w.cuts[from.address][to.address] > 0 }
+func (w *world) isCut(from, to *node) bool {
+	if w.fleet != nil {
+		return w.fleet.apart[from] != w.fleet.apart[to]
+	}
+	return w.cuts[from.address][to.address] > 0
+}
 
 func (w *world) peerDelay() time.Duration {
 	if w.strikes(badPeerLinks, 0.005) {
@@ -112,6 +117,7 @@ func (w *wire) transmit(arrive func()) {
 func (n *node) send(e links.Envelope) {
 	for _, w := range n.wires {
 		if (e.To == links.Everyone || e.To == w.far.node.id) && !n.strikes(badPeerLinks, 0.05) {
+			n.fleet.sent(e.Message)
 			w.transmit(func() { w.far.receive(e.Message) })
 		}
 	}

@@ -234,7 +234,7 @@ func (n *node) settled(old *routing.View, outbox []links.Envelope) {
 }
 
 func (n *node) offer(id format.LaneID, object []byte) {
-	if standby := n.view().Lane(id).Role.Standby; standby != 0 {
+	for standby := range n.view().Lane(id).Role.Followers {
 		n.send(links.Envelope{To: standby, Message: links.Message{Lane: id, Offer: object}})
 	}
 }
@@ -251,8 +251,11 @@ func (n *node) received(from format.NodeID, m links.Message) {
 		n.shared.TakeRelease(m.Release)
 	case len(m.Offer) == 0:
 		n.update(func(c *cluster.Core) { c.Received(from, m) })
-	case n.laneLoops[m.Lane] != nil:
-		n.laneLoops[m.Lane].offered(m.Offer)
+	default:
+		if n.laneLoops[m.Lane] != nil {
+			n.laneLoops[m.Lane].offered(m.Offer)
+		}
+		n.update(func(c *cluster.Core) { c.Offered(from) })
 	}
 }
 
@@ -320,6 +323,7 @@ func (n *node) TopicByUUID(id [16]byte) *catalog.Topic { return n.catalog.Snapsh
 func (n *node) AllTopics() []*catalog.Topic            { return n.catalog.Snapshot().Topics() }
 
 func (n *node) TopicByID(id format.TopicID) *catalog.Topic { return n.catalog.Snapshot().TopicByID(id) }
+func (n *node) TopicTrashed(id format.TopicID) bool        { return n.catalog.Snapshot().Trashed(id) }
 func (n *node) TopicDeleted(id format.TopicID) bool        { return n.catalog.Snapshot().Deleted(id) }
 
 func (n *node) Retention(id format.TopicID) archive.Retention {

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"driftlog/internal/batch"
 	"driftlog/internal/cluster"
 	"driftlog/internal/cluster/placement"
 	"driftlog/internal/cluster/roles"
@@ -64,6 +65,7 @@ func (laneLoop *laneLoop) own(state *fold.State) {
 	t.tracef("%v owns lane %d in epoch %d", t.node, t.lane, t.epoch)
 	t.owner = lane.NewOwner(state, t.scenario.limits, t.clock())
 	t.owner.Date = func() format.Date { return format.Date{Millis: t.index.Client.Time().UnixMilli()} }
+	t.owner.Merging = func(id format.TopicID) batch.Merging { return t.catalog.Snapshot().Merging(id) }
 	t.ctx, t.cancel = context.WithCancel(background)
 	t.stepper = lane.NewStepper(t.owner, shell{t}, t.budget, clockZero)
 	t.stepper.Start()
@@ -193,7 +195,7 @@ func (s shell) Deliver(effects lane.Effects) {
 
 func (t *ownership) committed(c lane.Commit) {
 	t.bodies[c.Segment.At] = c.Body
-	t.feed(func(s *stream) { s.Committed(t.clock(), c, &t.feeding) })
+	t.deal(c)
 	if len(c.Segment.Upkeep.Packs) > 0 && t.chance(0.3) {
 		t.evictPacked()
 	}

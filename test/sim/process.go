@@ -33,7 +33,9 @@ func (w *world) newProcess(name string) *process {
 	if w.scenario.has(badClocks) {
 		p.rate = oneOf(w, 0.8, 0.99, 1, 1.01, 1.25)
 	}
-	p.skew = -p.clock()
+	if p.skew = -p.clock(); w.copies != nil {
+		p.skew = w.between(0, 2*time.Second) // the date, within what a recovery allows
+	}
 	w.processes = append(w.processes, p)
 	return p
 }

@@ -318,7 +318,7 @@ func (p *producer) send(c *connection, b *sentBatch) {
 }
 
 // noteRoute marks the batches that a producer has sent one way between two others, all with one timestamp. An owner cannot
-// tell those from the start of a new route: see docs/guarantees.md.
+// tell those from the start of a new route: see internal/log/order/README.md.
 func (p *producer) noteRoute(b *sentBatch) {
 	p.sameMillis = slices.DeleteFunc(p.sameMillis, func(earlier *sentBatch) bool { return earlier.bytes.FirstTimestamp() != b.bytes.FirstTimestamp() })
 	left := false
@@ -357,7 +357,7 @@ func (r *request) arrive() {
 		n.tracef("%v gets %v, made at %v", n, r.batch, r.batch.madeAt)
 	}
 	topic := n.TopicByName(p.topic)
-	if topic == nil || topic.ID > p.partition.Topic {
+	if topic == nil || topic.ID > p.partition.Topic || topic.ID < p.partition.Topic && !n.truth.topics[topic.ID].nameReused {
 		r.Err = lane.ErrNotOwner
 		r.Done()
 		return
@@ -374,7 +374,7 @@ func (r *request) Done() {
 	n.count(midstreamAccepted, r.Err == nil && r.Repeated && b.previous == nil)
 	n.count(plainAcknowledged, r.Err == nil && b.producer.plain)
 	n.count(plainStoredUnknown, r.Err != nil && b.producer.plain && b.stored())
-	spared := n.now < n.sparedUntil && slices.Contains(n.spared, n) && !b.producer.plain && !b.producer.deleted()
+	spared := n.now < n.sparedUntil && slices.Contains(n.spared, n) && !b.producer.plain && b.producer.served()
 	n.count(sparedAnError, spared && r.Err == nil && n.now-r.arrivedAt > 3*n.scenario.latency.most+n.scenario.limits.FlushInterval)
 	n.count(oldRouteRefused, r.Err == lane.ErrOldRoute)
 	n.count(reuseRefused, r.Err == lane.ErrOutOfOrder)

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"driftlog/internal/batch"
 	"driftlog/internal/format"
 	"driftlog/internal/log/archive"
 	"driftlog/internal/log/fold"
@@ -51,7 +52,7 @@ func (t *ownership) fetch(p format.Partition) {
 	reader := partitionReader{t.index, t.lane, state, t.state().History().Root(p), t.bodies}
 	err := reader.read(offset, offset+1, func(data []byte, inPack bool) {
 		t.count(packRead, inPack)
-		t.truth.shown(p, offset, data)
+		t.truth.kept(p, offset, data)
 	})
 	if err != nil && !t.count(collectedUnderReader, errors.Is(err, archive.ErrMissing)) {
 		t.failf("wrong read: %v cannot read offset %d of %v: %v", t.node, offset, p, err)
@@ -148,6 +149,9 @@ func (n *node) judgeRead(r *lane.Read) (next int64) {
 	if n.truth.told(r.Partition, r.Start, r.End); !n.inRange(r) {
 		n.failf("wrong range: %v holds offsets %d to %d of %v, and serves %d", n, r.Start, r.End, r.Partition, r.Offset)
 	}
+	if slices.ContainsFunc(r.Batches, batch.HasMerged) {
+		n.failf("wrong read: %v gives a client the rows of a merged batch of %v", n, r.Partition)
+	}
 	if r.Offset < r.Start {
 		return n.judgeCrossing(r)
 	} else if r.Committed {
@@ -160,7 +164,7 @@ func (n *node) judgeRead(r *lane.Read) (next int64) {
 		return next
 	}
 	reader := partitionReader{index: n.index, state: format.PartitionState{Partition: r.Partition}, root: r.Packs()}
-	err := reader.read(r.Offset, r.Offset+1, func(data []byte, _ bool) { next = n.truth.shown(r.Partition, r.Offset, data) })
+	err := reader.read(r.Offset, r.Offset+1, func(data []byte, _ bool) { next = n.truth.kept(r.Partition, r.Offset, data) })
 	if err != nil && !errors.Is(err, archive.ErrMissing) {
 		n.failf("wrong read: %v cannot read offset %d of %v from packs: %v", n, r.Offset, r.Partition, err)
 	}

@@ -12,6 +12,7 @@ import (
 	"driftlog/internal/format"
 	"driftlog/internal/log/fold"
 	"driftlog/internal/log/lane"
+	"driftlog/internal/serve/feed"
 	"driftlog/internal/serve/replica"
 	"driftlog/internal/timing"
 )
@@ -35,6 +36,7 @@ func (n *node) tendReplicas() {
 	s := &replicaShell{node: n, drivers: map[format.LaneID]*replicaDriver{}, bodies: map[format.LaneSlot][]byte{}}
 	n.replicas, n.replicaDrivers = replica.NewSet(s, s, 2), s.drivers
 	n.replicas.KeepUnused = oneOf(n.world, 2*time.Second, 2*time.Second, time.Minute)
+	n.feeding.BytesPerSecond = oneOf[int64](n.world, feed.BudgetBytes, 100_000) // with the second, no body is too small to be lent
 	n.spawn(func() {
 		for ; ; n.wait(2*timing.Tick, &n.changed, &s.tendNow) {
 			n.replicas.Tend()
@@ -45,7 +47,8 @@ func (n *node) tendReplicas() {
 func (s *replicaShell) Now() time.Duration          { return s.clock() }
 func (s *replicaShell) View() *routing.View         { return s.view() }
 func (s *replicaShell) StoreLatency() time.Duration { return s.scenario.latency.most + s.drag.store }
-func (s *replicaShell) Changed()                    {} // no fetch waits
+func (s *replicaShell) Changed(format.LaneID)       {} // no fetch waits
+func (s *replicaShell) Grew([]format.Run)           {}
 func (s *replicaShell) Tend()                       { s.tendNow.raise() }
 
 func (s *replicaShell) SetFed(id format.LaneID, fed bool) {
@@ -59,7 +62,7 @@ func (s *replicaShell) InspectOwned(id format.LaneID, f func(*fold.State)) {
 }
 
 func (s *replicaShell) Drive(r *replica.Replica) replica.Driver {
-	s.drivers[r.Lane] = &replicaDriver{Replica: r, node: s.node}
+	s.drivers[r.Lane] = &replicaDriver{Replica: r, node: s.node, memory: s}
 	return s.drivers[r.Lane]
 }
 
@@ -99,7 +102,8 @@ func (s *replicaShell) Oldest(id format.LaneID, oldest format.Position) format.P
 // A replicaDriver is a [replica.Driver].
 type replicaDriver struct {
 	*replica.Replica
-	node *node
+	node   *node
+	memory *replicaShell
 	// turn rises when its feed starts or stops.
 	turn             int
 	askNow, answered signal

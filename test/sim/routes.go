@@ -28,6 +28,9 @@ func (w *world) newRouter(p format.Partition) router { return router{world: w, p
 
 func (r *router) deleted() bool { return r.truth.catalog.Deleted(r.partition.Topic) }
 
+// served is false also while the topic is in the trash.
+func (r *router) served() bool { return r.truth.catalog.TopicByID(r.partition.Topic) != nil }
+
 // refer notes that the node has sent a client to another.
 func (n *node) refer(to *format.Statement) {
 	n.clients.Named, n.clients.Sent = n.clients.Named|1<<to.Broker, n.clients.Sent|1<<to.Broker

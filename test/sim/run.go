@@ -9,6 +9,7 @@ import (
 
 	"driftlog/internal/format"
 	"driftlog/internal/log/lane"
+	"driftlog/internal/timing"
 )
 
 // Bounds on progress, in virtual time.
@@ -24,6 +25,8 @@ const (
 	// staleBound is for nodes to learn that checkpoints fail, or work again.
 	staleBound   = 12 * time.Second
 	lookInterval = 250 * time.Millisecond
+	// oneBatchBytes is a segment that its first batch fills.
+	oneBatchBytes = 200
 )
 
 // Run simulates one seed. It writes what happens to trace, unless that is nil.
@@ -109,6 +112,7 @@ func (w *world) run(seed uint64, play func()) (reached Coverage, err error) {
 		}
 		reached = w.reached
 	}()
+	w.scenario.codecs = seed%mergingShare == 1
 	w.tracef("seed %d: %v", seed, w.scenario)
 	play()
 	return reached, nil
@@ -212,8 +216,40 @@ func (w *world) startClients() {
 }
 
 func (w *world) awaitRecovery() {
-	began := w.now
-	w.runUntil(recoveryBound, lookInterval, func() string { return w.unrecovered(began) })
+	began, stored := w.now, map[*producer]int{}
+	for _, p := range w.producers {
+		stored[p] = p.storedBatches
+	}
+	w.runUntil(2*recoveryBound, lookInterval, func() string {
+		lack := w.unrecovered(began)
+		if took := w.now - began; lack != "" && took >= recoveryBound && !w.onlyDrains(began, stored) {
+			w.failf("no progress: after %v, %s", took, lack)
+		}
+		return lack
+	})
+}
+
+// onlyDrains is for a scenario whose lanes put one batch at a time, so that its clients can hold more than recoveryBound has slots for.
+// It reports whether all is well but for batches whose lanes have stored a new one in each round trip since some time.
+func (w *world) onlyDrains(since time.Duration, storedThen map[*producer]int) bool {
+	if w.scenario.limits.Window > 1 || w.scenario.limits.SegmentBytes > oneBatchBytes || w.unrecovered(timing.LongAgo) != "" {
+		return false
+	}
+	laneOf := func(p *producer) format.LaneID {
+		place, _ := w.runningNodes()[0].view().Places.Of(p.partition)
+		return place.Lane
+	}
+	stored := map[format.LaneID]int{}
+	for _, p := range w.producers {
+		stored[laneOf(p)] += p.storedBatches - storedThen[p]
+	}
+	return !slices.ContainsFunc(w.producers, func(p *producer) bool {
+		return p.awaitsAck(since) && stored[laneOf(p)] < int((w.now-since)/w.scenario.latency.most)
+	})
+}
+
+func (p *producer) awaitsAck(sentBy time.Duration) bool {
+	return !p.gone && p.served() && len(p.unacked) > 0 && p.unacked[0].madeAt <= sentBy
 }
 
 // unrecovered says what keeps the cluster from being whole, with all that was sent by some time acknowledged.
@@ -238,7 +274,7 @@ func (w *world) unrecovered(sentBy time.Duration) string {
 		}
 	}
 	for _, p := range w.producers {
-		if !p.gone && !p.deleted() && len(p.unacked) > 0 && p.unacked[0].madeAt <= sentBy {
+		if p.awaitsAck(sentBy) {
 			return fmt.Sprintf("%v is not acknowledged", p.unacked[0])
 		}
 	}

@@ -66,6 +66,8 @@ type scenario struct {
 	choreGap               time.Duration
 	// merging is off as if packs were large, which lets indexes grow tall.
 	merging bool
+	// codecs has topics name one, so that their batches are merged.
+	codecs bool
 	// uncached leaves every node without a cache for indexes, and not only half of them.
 	uncached bool
 	// sendsReleases is off as if every such message were lost, so that each adoption needs the store's copy.
@@ -101,7 +103,7 @@ func (w *world) drawScenario() scenario {
 		clientDelay: oneOf(w, 2*ms, 40*ms), appendGap: oneOf(w, 60*ms, 200*ms, 200*ms, 1000*ms),
 		limits: lane.Limits{
 			Limits: chain.Limits{
-				FlushInterval: oneOf(w, 5*ms, 23*ms, 100*ms), Window: oneOf(w, 1, 2, 4, 64), SegmentBytes: oneOf(w, 200, 8<<20),
+				FlushInterval: oneOf(w, 5*ms, 23*ms, 100*ms), Window: oneOf(w, 1, 2, 4, 64), SegmentBytes: oneOf(w, oneBatchBytes, 8<<20),
 			},
 			Spills: lane.DefaultLimits.Spills, RouteBytes: oneOf(w, 300, 1<<20, 1<<20),
 		},

@@ -111,7 +111,7 @@ func (w *steeredWorld) addNode() {
 // publish gives each lane a living owner, and deals the other nodes to the crews.
 func (w *steeredWorld) publish() {
 	w.leaderEpoch++
-	view := &routing.View{Lanes: make([]routing.Route, steeredLanes), BusyLanes: steeredLanes, Places: map[format.Partition]routing.Place{}}
+	view := &routing.View{Lanes: make([]routing.Route, steeredLanes), BusyLanes: steeredLanes, Places: routing.Places{}}
 	for _, n := range w.nodes {
 		if n.frozen {
 			view.Silent = append(view.Silent, n.Broker)
@@ -134,7 +134,7 @@ func (w *steeredWorld) publish() {
 		route.Crew = append(route.Crew, member)
 	}
 	for index := range int32(steeredPartitions) {
-		view.Places[format.Partition{Index: index}] = routing.Place{Lane: format.LaneID(index % steeredLanes), LeaderEpoch: w.leaderEpoch}
+		view.Places.Set(format.Partition{Index: index}, routing.Place{Lane: format.LaneID(index % steeredLanes), LeaderEpoch: w.leaderEpoch})
 	}
 	w.view, w.changedAt = view, w.now
 }
@@ -190,8 +190,8 @@ func brokerIDsOf(nodes []*format.Statement) (ids []int32) {
 	return ids
 }
 
-func (n *steeringNode) Self() kwire.Broker              { return brokerOf(&n.Statement) }
-func (n *steeringNode) WideNodes(compat.Client) []int32 { return nil }
+func (n *steeringNode) Self() kwire.Broker                             { return brokerOf(&n.Statement) }
+func (n *steeringNode) WideNodes(compat.Client) ([]int32, steer.Width) { return nil, 0 }
 
 func (n *steeringNode) Brokers() (brokers []kwire.Broker) {
 	for _, m := range n.view.Brokers {
@@ -202,7 +202,7 @@ func (n *steeringNode) Brokers() (brokers []kwire.Broker) {
 
 func (n *steeringNode) Nodes() steer.Nodes {
 	view := n.view
-	nodes := steer.Nodes{Brokers: n.Brokers(), Silent: view.Silent, LeaderEpoch: func(p format.Partition) int32 { return view.Places[p].LeaderEpoch }}
+	nodes := steer.Nodes{Brokers: n.Brokers(), Silent: view.Silent, LeaderEpoch: func(p format.Partition) int32 { return view.Places[p.Topic][p.Index].LeaderEpoch }}
 	for i, route := range view.Lanes {
 		lane := format.LaneID(i)
 		nodes.Crews = append(nodes.Crews, steer.Crew{
@@ -219,7 +219,7 @@ func (n *steeringNode) Leader(p format.Partition) (kwire.Broker, int32, bool) {
 }
 
 func (n *steeringNode) LaneOf(p format.Partition) (format.LaneID, bool) {
-	return n.view.Places[p].Lane, true
+	return n.view.Places[p.Topic][p.Index].Lane, true
 }
 
 func (n *steeringNode) InCrew(lane format.LaneID) bool {

@@ -39,6 +39,7 @@ type storeClient struct {
 	// claims and lastClaim are those of [store.Health].
 	claims    int64
 	lastClaim time.Duration
+	puts      store.PutMeter
 	// flushLeavesAt is when the last segment will have passed a link that has a capacity.
 	flushLeavesAt time.Duration
 }
@@ -63,7 +64,7 @@ func (c *storeClient) Time() time.Time { return c.time }
 // Billed and Health make it a [budget.Spender].
 func (c *storeClient) Billed() int64 { return c.billed }
 func (c *storeClient) Health() store.Health {
-	return store.Health{Straggling: c.scenario.has(heavyTail)}
+	return store.Health{Puts: c.puts.Profile()}
 }
 
 // health is asked at every tick, which is what silences are measured in.
@@ -194,6 +195,9 @@ func (f *pendingSlot) send() {
 				if r.Op == store.Claim && answer.Err == nil {
 					f.claims, f.lastClaim = f.claims+1, f.clock()-sent
 				}
+				if r.Op == store.Claim && r.Class == store.Flush && store.Decisive(answer.Err) {
+					f.puts.Answered(f.clock() - sent)
+				}
 				f.observe(attempt, answer, at)
 			})
 		}
@@ -223,6 +227,7 @@ func (c *storeClient) exchange(r store.Request) (answer store.Answer, answered b
 
 func (c *storeClient) arrive(r store.Request) store.Answer {
 	answer := c.bucket.apply(r)
+	c.fleet.asked(r)
 	c.count(choreMissedObject, r.Impatient && answer.Err == store.ErrNotFound && strings.HasPrefix(r.Key, "packs/"))
 	if c.tracer != nil {
 		c.tracef("%v %s: %s", c.process, describe(r), describeAnswer(answer))
@@ -282,6 +287,9 @@ func (f *pendingSlot) observe(attempt store.Attempt, answer store.Answer, at tim
 func (f *pendingSlot) finish(result store.Result) {
 	if f.call.Class == store.Flush {
 		f.silences[direction(f.call.Op)].waiting--
+	}
+	if result.Won && f.call.Class == store.Flush {
+		f.puts.Won(f.call.Twins, f.now-f.began)
 	}
 	done := f.done
 	f.done = nil

@@ -65,6 +65,15 @@ type mix struct {
 
 // RunTransactions simulates a cluster with transactional producers and read_committed readers beside its other clients.
 func RunTransactions(seed uint64, trace io.Writer) (TransactionCoverage, error) {
+	w := drawTransactions(seed, trace)
+	_, err := w.run(seed, w.playTransactions)
+	if err != nil {
+		err = fmt.Errorf("%w\n\t%+v", err, w.transactions.mix)
+	}
+	return w.transactions.reached, err
+}
+
+func drawTransactions(seed uint64, trace io.Writer) *world {
 	const stream = 16
 	w := &world{Rand: rand.New(rand.NewPCG(seed, stream)), tracer: trace, faulty: true, loaded: true}
 	w.scenario = w.drawScenario()
@@ -92,11 +101,7 @@ func RunTransactions(seed uint64, trace io.Writer) (TransactionCoverage, error) 
 		m.jobs, s.limits.Bounds = min(m.jobs, 2), format.DefaultBounds
 	}
 	w.transactions = &transactions{mix: m, producerIDs: 1 << 20, ledger: newLedger()}
-	_, err := w.run(seed, w.playTransactions)
-	if err != nil {
-		err = fmt.Errorf("%w\n\t%+v", err, m)
-	}
-	return w.transactions.reached, err
+	return w
 }
 
 func (w *world) playTransactions() {
@@ -277,7 +282,7 @@ func (n *node) hangUpOn(producerID int64) {
 	}
 }
 
-var kindNames = []string{"", "Enlist", "Enlisted", "Commit", "Abort", "", "Closed", "Check", "Open", "Sweep", "Swept", "HangUp", "Inquire", "Expected", "Unexpected"}
+var kindNames = []string{"", "Enlist", "Enlisted", "Commit", "Abort", "", "Closed", "Check", "Open", "Sweep", "Swept", "HangUp", "Inquire", "Expected", "Unexpected", "Unadded", "Ending"}
 
 func (n *node) hear(m part.Message) {
 	n.tracef("%v hears %s of %+v, for %+v, in term %d; fenced: %v", n, kindNames[m.Kind], m.Part, m.Producer, m.Term, m.Fenced)

@@ -95,7 +95,7 @@ func (j *job) tend() {
 	if len(partitions) == 0 {
 		return
 	}
-	if j.consumes && (j.input == nil || j.truth.catalog.Deleted(j.input.partition.Topic)) {
+	if j.consumes && (j.input == nil || j.truth.catalog.TopicByID(j.input.partition.Topic) == nil) {
 		j.input = &input{partition: oneOf(j.world, partitions...)}
 	}
 	if j.consumes && j.chance(0.5) {
@@ -435,7 +435,7 @@ func (k *worker) add(x *txn, place part.Place) bool {
 // produce sends a partition's batches, several at once, until they are acknowledged.
 func (k *worker) produce(x *txn, p format.Partition) {
 	for ; !x.stopped; k.wait(retryBackoff) {
-		if k.truth.catalog.Deleted(p.Topic) {
+		if k.truth.catalog.TopicByID(p.Topic) == nil {
 			k.refuse(x, errDeleted, false)
 			return
 		}
@@ -467,7 +467,7 @@ func (k *worker) produce(x *txn, p format.Partition) {
 
 // isRetriable is as package kafka has it.
 func isRetriable(err error) bool {
-	final := []error{lane.ErrOutOfOrder, lane.ErrDuplicate, lane.ErrTooLate, lane.ErrOldProducerEpoch, lane.ErrPartClosed, format.ErrTooLarge}
+	final := []error{lane.ErrOutOfOrder, lane.ErrDuplicate, lane.ErrTooLate, lane.ErrOldProducerEpoch, lane.ErrPartClosed, lane.ErrNotAdded, format.ErrTooLarge}
 	return !slices.ContainsFunc(final, func(other error) bool { return errors.Is(err, other) })
 }
 
@@ -514,7 +514,7 @@ func (a *attempt) Done() {
 func (k *worker) sendOffset(x *txn, p format.Partition, offset int64) bool {
 	request := group.PendRequest{
 		Group: k.job.name, From: k.member, Producer: part.Producer{TransactionalID: k.id.name, ID: x.epoch.ProducerID, Epoch: x.epoch.Number},
-		Commits: []group.Commit{{Partition: p, Offset: offset, Metadata: fmt.Sprint(x.number)}},
+		Commits: []group.Commit{{Partition: p, Offset: offset, Metadata: fmt.Sprint(x.number)}}, NeedsAdd: !k.ownEpochs,
 	}
 	var over bool
 	_, err := askShard(&k.dialer, k.groupShard(), forGroup, x.goesOn, func(n *node, origin *deputy.Origin) func() (struct{}, error) {

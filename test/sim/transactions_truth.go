@@ -179,7 +179,7 @@ func (t *truth) appendTransactional(p format.Partition, b batch.Batch, by ownerI
 		t.addToPart(p, open, b, by)
 	}
 	t.leads(p, b.LeaderEpoch(), by)
-	l.batches, l.end = append(l.batches, storedBatch{Batch: b, at: t.now, bytesBefore: l.bytesFrom(0)}), b.NextOffset()
+	l.end = b.NextOffset()
 }
 
 func (t *truth) addToPart(p format.Partition, open *truePart, b batch.Batch, by ownerID) {
@@ -273,9 +273,8 @@ func (n *node) readCommittedPacks(r *lane.Read) bool {
 	cold := r.OfPacks()
 	reader, limit := partitionReader{index: n.index, state: format.PartitionState{Partition: r.Partition}, root: cold.Root}, cmp.Or(cold.Stable, r.End)
 	err := reader.read(r.Offset, r.Offset+oneOf[int64](n.world, 1, 20), func(data []byte, _ bool) {
-		if data = batch.Before(batch.From(data, r.Offset), limit); len(data) > 0 {
-			cold.Batches, cold.Bytes = append(cold.Batches, data), cold.Bytes+len(data)
-		}
+		pieces, bytes, _ := batch.Take(cold.Batches, batch.Before(batch.From(data, r.Offset), limit), len(data), false)
+		cold.Batches, cold.Bytes = pieces, cold.Bytes+bytes
 	})
 	if err == nil {
 		cold.Aborts, err = n.index.Aborts(background, store.CatchUp, cold.Root, format.Parts{AbortsFrom: cold.AbortsBefore}, r.Offset, batch.Next(cold.Batches, r.Offset))

@@ -36,7 +36,8 @@ type truth struct {
 }
 
 type trueChain struct {
-	next format.Position
+	trash format.Trash
+	next  format.Position
 	// closingSeals has the key of each.
 	closingSeals map[string]bool
 	openedAt     map[format.Epoch]time.Duration
@@ -72,7 +73,9 @@ type ownerID struct {
 
 type storedBatch struct {
 	batch.Batch
-	at time.Duration
+	// rows follow it in the store if it is merged, and sent is the batches that it was made of.
+	rows, sent []byte
+	at         time.Duration
 	// bytesBefore is the size of all earlier batches.
 	bytesBefore int64
 }
@@ -122,12 +125,14 @@ func (l *log) bytesFrom(offset int64) int64 {
 		return 0
 	}
 	last := rest[len(rest)-1]
-	return last.bytesBefore + int64(len(last.Batch)) - rest[0].bytesBefore
+	return last.bytesBefore + int64(len(last.Batch)+len(last.rows)) - rest[0].bytesBefore
 }
 
 // partitions returns those that exist, in order.
-func (t *truth) partitions() (all []format.Partition) {
-	for _, topic := range t.catalog.Topics() {
+func (t *truth) partitions() []format.Partition { return partitionsOf(t.catalog.Topics()) }
+
+func partitionsOf(topics []*catalog.Topic) (all []format.Partition) {
+	for _, topic := range topics {
 		for index := range topic.Partitions() {
 			all = append(all, format.Partition{Topic: topic.ID, Index: index})
 		}
@@ -181,9 +186,15 @@ func (t *truth) catalogGrew(slot *format.CatalogSlot) {
 	for _, change := range slot.Changes {
 		t.tracef("truth: catalog slot %d has action %d on topic %d %v %v", slot.Slot, change.Action, change.Topic, change.Lanes, change.Overrides)
 		switch change.Action {
+		case format.TrashTopic:
+			t.trash.count(topicTrashed, true)
+		case format.PurgeTopic:
+			t.trash.count(topicPurged, true)
+		case format.RestoreTopic:
+			t.restored(change.Topic)
 		case format.CreateTopic:
-			t.reuseName(change.Name)
 			t.topics[change.Topic] = &topicHistory{name: change.Name}
+			t.giveName(change.Topic)
 			fallthrough
 		case format.ConfigureTopic:
 			t.topics[change.Topic].configure(must(catalog.ParseSettings(change.Overrides)), t.now)
@@ -222,9 +233,12 @@ func (t *truth) advance(id format.LaneID) {
 }
 
 func (t *truth) fold(segment *format.Segment, body []byte) {
+	t.checkTrash(segment, body)
 	for _, run := range segment.Runs {
-		for data := body[:run.Bytes]; len(data) > 0; data = data[len(batch.First(data)):] {
-			t.append(run.Partition, batch.First(data), ownerID{segment.Lane, segment.At.Epoch})
+		for data := body[:run.Bytes]; len(data) > 0; {
+			b, _, rest := batch.Cut(data)
+			t.store(run.Partition, b, data[:len(data)-len(rest)], ownerID{segment.Lane, segment.At.Epoch})
+			data = rest
 		}
 		body = body[run.Bytes:]
 	}
@@ -263,18 +277,22 @@ func (t *truth) retainsAnyOf(key string) bool {
 }
 
 func (t *truth) arrive(p format.Partition, on format.LaneID) {
-	if t.log(p).lane = on; t.topics[p.Topic].nameReused {
+	trashed := t.chain(on).trash.Has(p.Topic)
+	t.trash.count(movedInTrash, trashed)
+	if t.log(p).lane = on; t.topics[p.Topic].nameReused && !trashed {
 		t.failf("resurrected: %v comes to lane %d after another topic has taken its name", p, on)
 	}
 }
 
-// reuseName checks that no lane could put what is meant for a new topic into an earlier one.
-func (t *truth) reuseName(name string) {
-	for _, topic := range t.topics {
-		topic.nameReused = topic.nameReused || topic.name == name
+// giveName checks that no lane could put what is meant for a topic into another that has had its name.
+func (t *truth) giveName(to format.TopicID) {
+	for id, topic := range t.topics {
+		if topic.name == t.topics[to].name {
+			topic.nameReused = id != to
+		}
 	}
 	for _, p := range slices.SortedFunc(maps.Keys(t.logs), format.Partition.Compare) {
-		if l := t.logs[p]; l.lane != noLane && t.topics[p.Topic].nameReused {
+		if l := t.logs[p]; l.lane != noLane && t.topics[p.Topic].nameReused && !t.chain(l.lane).trash.Has(p.Topic) {
 			t.failf("resurrected: the name of %v is taken while lane %d still holds it", p, l.lane)
 		}
 	}
@@ -301,6 +319,15 @@ func (t *truth) move(segment *format.Segment) {
 			}
 		}
 	}
+}
+
+// store takes a batch, and the same with its rows.
+func (t *truth) store(p format.Partition, b batch.Batch, stored []byte, by ownerID) {
+	l, sent := t.log(p), t.sentIn(t.topics[p.Topic], b, stored)
+	for part := range batch.All(sent) {
+		t.append(p, part, by)
+	}
+	l.batches = append(l.batches, storedBatch{b, stored[len(b):], sent, t.now, l.bytesFrom(0)})
 }
 
 // append holds the log to its promises: dense offsets, and each batch whole, once and in order.
@@ -339,7 +366,7 @@ func (t *truth) append(p format.Partition, b batch.Batch, by ownerID) {
 	if sent.offset, sent.storedAs = l.end, sent.producer.storedBatches; sent.via != nil {
 		sent.via.newestStored, sent.producer.stored = b.BaseSequence(), append(sent.producer.stored, sent)
 	}
-	l.batches, l.end = append(l.batches, storedBatch{b, t.now, l.bytesFrom(0)}), b.NextOffset()
+	l.end = b.NextOffset()
 }
 
 // leads checks that a leader epoch is never that of two ownerships.
@@ -375,15 +402,30 @@ func (t *truth) trim(p format.Partition, start int64) {
 	t.failf("deleted early: %v is trimmed to %d, past an event that is %v old, under %v", p, start, t.now-newest.at, t.topics[p.Topic].settings)
 }
 
-// shown checks batches that a node or an audit has read from an offset, and returns the next.
+// shown checks batches that a client is given from an offset, and returns the next.
 func (t *truth) shown(p format.Partition, offset int64, data []byte) (next int64) {
+	return t.matches(p, offset, data, false)
+}
+
+// kept is [truth.shown] for what has been read from the store, where each merged batch must have its rows.
+func (t *truth) kept(p format.Partition, offset int64, data []byte) (next int64) {
+	return t.matches(p, offset, data, true)
+}
+
+func (t *truth) matches(p format.Partition, offset int64, data []byte, withRows bool) (next int64) {
 	l := t.log(p)
 	offset, data = t.shownOfBase(l, offset, batch.From(data, offset))
 	for _, stored := range l.from(offset) {
 		if !bytes.HasPrefix(data, stored.Batch) {
 			break
 		}
-		data, offset = data[len(stored.Batch):], stored.NextOffset()
+		if data = data[len(stored.Batch):]; withRows {
+			if !bytes.HasPrefix(data, stored.rows) {
+				t.failf("lost rows: the merged batch at offset %d of %v is kept without them", stored.BaseOffset(), p)
+			}
+			data = bytes.TrimPrefix(data, stored.rows)
+		}
+		offset = stored.NextOffset()
 	}
 	if len(data) > 0 {
 		t.failf("wrong read: what is shown at offset %d of %v is not what is durable there", offset, p)

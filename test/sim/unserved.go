@@ -58,7 +58,7 @@ func (w *world) startDeafProducer(partition format.Partition) {
 	p := w.producers[len(w.producers)-1]
 	p.gone = true
 	w.every(4*time.Second, &w.faulty, func() {
-		if p.refresh(); p.deleted() || len(p.unacked) == 0 {
+		if p.refresh(); !p.served() || len(p.unacked) == 0 {
 			return
 		}
 		if c := p.connect(); c != nil {

@@ -1,5 +1,5 @@
 // Package sim runs a whole cluster, its store, its clients and their faults from one seed, in
-// virtual time and on one thread. docs/testing.md says how to use it.
+// virtual time and on one thread. README.md says how to use it.
 //
 // What decides anything is production code: the chain, the lane's step, reads and lookups, its chores and
 // budget, the store's Call, the cluster's core, successor, ownership and roster, the feeds, the catalog, the archive
@@ -20,6 +20,11 @@ import (
 
 // A world is one run.
 type world struct {
+	// copies is nil unless the bucket is being replicated.
+	copies *replication
+	// trash is nil unless deleted topics are kept.
+	trash TrashCoverage
+
 	*rand.Rand
 	scenario scenario
 	now      time.Duration
@@ -39,7 +44,7 @@ type world struct {
 	size       int
 	cuts       [maxAddresses][maxAddresses]int // by sender, then receiver
 	blights    blightList
-	clientCuts [maxAddresses]clientCut
+	clientCuts [maxFleet]clientCut
 	producers  []*producer
 	groups     []*committer
 	auditor    *node // the one that is running verify, if any
@@ -47,6 +52,8 @@ type world struct {
 	transactions *transactions
 	// compaction is nil unless the run has compacted topics.
 	compaction *compaction
+	// fleet is nil unless the run is of a large cluster.
+	fleet *fleet
 	// plainBatches counts those made without idempotence.
 	plainBatches int32
 	// spared are nodes whose idempotent producers are to see no error for a while, though another node fails.

@@ -24,7 +24,8 @@ const (
 
 // Start runs a server until the test ends, and returns its endpoint. It puts the server's
 // credentials in the environment, where this process and its children find them.
-func Start(t *testing.T) (endpoint string) {
+// The options are those of its posix backend.
+func Start(t *testing.T, options ...string) (endpoint string) {
 	t.Helper()
 	binary := os.Getenv("VERSITYGW")
 	if binary == "" {
@@ -35,8 +36,8 @@ func Start(t *testing.T) (endpoint string) {
 		t.Fatal(err)
 	}
 	var output bytes.Buffer
-	server := exec.CommandContext(t.Context(), binary, "--port", address, "--access", accessKey, "--secret", secretKey,
-		"--quiet", "--keep-alive", "posix", root)
+	server := exec.CommandContext(t.Context(), binary, "--port", address, "--access", accessKey, "--secret", secretKey, "--quiet", "--keep-alive", "posix")
+	server.Args = append(append(server.Args, options...), root)
 	server.Stdout, server.Stderr = &output, &output
 	if err := server.Start(); err != nil {
 		t.Fatal(err)

@@ -11,7 +11,6 @@ import (
 	"github.com/twmb/franz-go/pkg/kmsg"
 	"github.com/twmb/franz-go/pkg/kversion"
 
-	"driftlog/test/known"
 	"driftlog/test/virtual"
 )
 
@@ -34,20 +33,26 @@ func TestAFranzGoThatIsCappedBelowOwnEpochsIsNotToldOfThem(t *testing.T) {
 }
 
 func TestAFirstTransactionsBatchOfTheOldProtocolIsRefusedWithoutAnAdd(t *testing.T) {
+	withAndWithoutRestarts(t, func(p *scriptedPayer, mayRestart func()) {
+		mayRestart()
+		p.write(0, 0, kerr.InvalidTxnState)
+		p.add(1)
+		mayRestart()
+		p.write(0, 0, kerr.InvalidTxnState)
+		p.wantEmpty(0)
+		p.write(1, 0, nil)
+		p.end(kgo.TryCommit, kerr.InvalidTxnState) // it has lost a batch
+	})
+}
+
+// Otherwise a capped client, whose events are refused, would still commit the offsets of its input.
+func TestAFirstTransactionsOffsetsOfTheOldProtocolAreRefusedWithoutAnAdd(t *testing.T) {
 	virtual.Run(t, func(t *testing.T, c *virtual.Cluster) {
 		p := startPayer(t, c)
-		var got error
-		c.Await("a final answer", func() bool {
-			code, err := p.produce(0, 0)
-			if err == nil {
-				got = kerr.ErrorForCode(code())
-			}
-			return err == nil && !kerr.IsRetriable(got)
-		})
-		if got == nil {
-			known.Shows(t, "capped-franz-go", "the batch is acknowledged")
-		} else if got != kerr.InvalidTxnState {
-			t.Errorf("the batch gets %v", got)
+		p.sendOffset(kerr.UnknownProducerID)
+		p.end(kgo.TryCommit, nil)
+		if offsets, err := p.Admin().FetchOffsets(t.Context(), "readers"); err != nil || len(offsets) > 0 {
+			t.Errorf("the group has %v: %v", offsets, err)
 		}
 	})
 }

@@ -13,7 +13,6 @@ import (
 	"github.com/twmb/franz-go/pkg/kgo"
 	"github.com/twmb/franz-go/pkg/kmsg"
 
-	"driftlog/test/known"
 	"driftlog/test/virtual"
 )
 
@@ -155,7 +154,7 @@ func TestNoNodeLeavesTheMapsWhenOneMachineBehindANATLosesItsNetworkForAMoment(t 
 func TestNoNodeLeavesTheMapsWhenAClientWithANamesakeBehindItsNATLosesItsNetworkForAMoment(t *testing.T) {
 	virtual.Run(t, func(t *testing.T, c *virtual.Cluster) {
 		if leavesAtABlinkBehindANAT(t, c, "tills") {
-			known.Shows(t, "namesake-behind-a-nat", "a node has left")
+			t.Error("a node has left")
 		}
 	})
 }

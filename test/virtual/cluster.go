@@ -3,10 +3,13 @@ package virtual
 import (
 	"context"
 	"crypto/tls"
+	"errors"
 	"net"
 	"net/netip"
+	"os"
 	"slices"
 	"sync"
+	"syscall"
 	"testing"
 	"time"
 
@@ -37,6 +40,8 @@ type Cluster struct {
 	ClientOptions []kgo.Opt
 	// BehindNAT gives all clients that are made from now on the address of the last one.
 	BehindNAT bool
+	// Cores, if set before any node starts, is how many each says that it has.
+	Cores float64
 
 	t   *testing.T
 	rig *network.Host
@@ -163,7 +168,7 @@ func (c *Cluster) clientBy(construct func(...kgo.Opt) (*kgo.Client, error), opti
 	}
 	host := c.ClientHost()
 	life, end := context.WithCancel(context.Background())
-	franz, err := construct(slices.Concat([]kgo.Opt{kgo.SeedBrokers(seeds...), c.dialer(host), kgo.WithContext(life)}, c.ClientOptions, options)...)
+	franz, err := construct(slices.Concat([]kgo.Opt{kgo.SeedBrokers(seeds...), kgo.Dialer(c.dialFrom(host)), kgo.WithContext(life)}, c.ClientOptions, options)...)
 	if err != nil {
 		panic(err) // the options are wrong, and this need not be the test's own goroutine
 	}
@@ -172,9 +177,9 @@ func (c *Cluster) clientBy(construct func(...kgo.Opt) (*kgo.Client, error), opti
 	return client
 }
 
-// dialer adds the timeout and the TLS that franz-go's own would have.
-func (c *Cluster) dialer(host *network.Host) kgo.Opt {
-	return kgo.Dialer(func(ctx context.Context, network, address string) (net.Conn, error) {
+// dialFrom adds the timeout and the TLS that franz-go's own dialer would have.
+func (c *Cluster) dialFrom(host *network.Host) func(context.Context, string, string) (net.Conn, error) {
+	return func(ctx context.Context, network, address string) (net.Conn, error) {
 		ctx, cancel := context.WithTimeout(ctx, 10*time.Second)
 		defer cancel()
 		conn, err := host.Dial(ctx, network, address)
@@ -187,6 +192,19 @@ func (c *Cluster) dialer(host *network.Host) kgo.Opt {
 			return nil, err
 		}
 		return secured, nil
+	}
+}
+
+// RecommendedDialer is that of docs/clients.md, with which a classic member of a group does not give up at dead nodes.
+// It passes every refusal off as a timeout.
+func (c *Cluster) RecommendedDialer() kgo.Opt {
+	dial := c.dialFrom(c.ClientHost())
+	return kgo.Dialer(func(ctx context.Context, network, address string) (net.Conn, error) {
+		conn, err := dial(ctx, network, address)
+		if errors.Is(err, syscall.ECONNREFUSED) {
+			err = &net.OpError{Op: "dial", Net: network, Err: os.ErrDeadlineExceeded}
+		}
+		return conn, err
 	})
 }
 

@@ -27,9 +27,9 @@ func (r *scriptedReader) deleteBefore(offset int64) {
 }
 
 // wantRange tries each offset before the start, at both isolation levels.
-func (r *scriptedReader) wantRange(committedFrom, uncommittedFrom, start int64) {
+func (r *scriptedReader) wantRange(from, start int64) {
 	r.t.Helper()
-	for level, from := range []int64{uncommittedFrom, committedFrom} {
+	for level := range 2 {
 		r.uncommitted = level == 0
 		for offset := range start {
 			if offset >= from {
@@ -43,7 +43,7 @@ func (r *scriptedReader) wantRange(committedFrom, uncommittedFrom, start int64) 
 
 // That is the commit of a member that was closed while the marker was held, and of any client that commits by events.
 func TestAReaderThatHasMissedNoEventIsNotOutOfRange(t *testing.T) {
-	committedFrom, uncommittedFrom := []int64{0, 1, 1, 1, 1, 5, 5, 5, 5}, []int64{0, 1, 1, 3, 3, 5, 5, 7, 7}
+	from := []int64{0, 1, 1, 1, 1, 5, 5, 5, 5}
 	for _, starts := range [][]int64{{8}, {4, 7}, {1, 2, 3, 4, 5, 6, 7, 8}} {
 		for _, idle := range []time.Duration{0, 5 * time.Minute} { // after which it is packed
 			t.Run(fmt.Sprint(starts, idle), func(t *testing.T) {
@@ -52,12 +52,12 @@ func TestAReaderThatHasMissedNoEventIsNotOutOfRange(t *testing.T) {
 					time.Sleep(idle)
 					for _, start = range starts {
 						r.deleteBefore(start)
-						r.wantRange(committedFrom[start], uncommittedFrom[start], start)
+						r.wantRange(from[start], start)
 					}
 					time.Sleep(idle)
 					faults["kill-all"](c, nil)
 					time.Sleep(10 * time.Second)
-					r.wantRange(committedFrom[start], uncommittedFrom[start], start)
+					r.wantRange(from[start], start)
 				})
 			})
 		}
@@ -81,8 +81,11 @@ func TestSaramaKeepsACommitFromWhichItHasMissedNoEvent(t *testing.T) {
 			t.Errorf("once a marker is deleted, it is told that the partition starts at %d, and others at %d", told, others)
 		}
 		r.deleteBefore(8)
-		if told := earliest(r.Client); told > commit {
-			known.Shows(t, "sarama-resets-after-an-abort", "once an aborted event is deleted too, it is told of %d", told)
+		if told := earliest(r.Client); told != commit {
+			t.Errorf("once an aborted event is deleted too, it is told of %d", told)
+		}
+		for _, r.uncommitted = range []bool{false, true} {
+			r.want(commit, 5*time.Second, 8, 7)
 		}
 	})
 }
@@ -140,6 +143,7 @@ func TestAReaderAtTheLastMarkerIsNotOutOfRangeThoughTheTrimCouldReadNothing(t *t
 
 func TestAReaderAtAnEarlierMarkerIsNotOutOfRangeThoughTheTrimCouldReadNothing(t *testing.T) {
 	virtual.Run(t, func(t *testing.T, c *virtual.Cluster) {
+		known.Expect(t, "commit-at-a-deleted-marker")
 		if err := kerr.ErrorForCode(deleteUnread(t, c, 2).ask(1).ErrorCode); err == kerr.OffsetOutOfRange {
 			known.Shows(t, "commit-at-a-deleted-marker", "a reader that has missed only a marker gets %v", err)
 		} else if err != nil {

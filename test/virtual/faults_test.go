@@ -98,6 +98,9 @@ func TestPromisesAreKeptThroughOneFaultAfterAnother(t *testing.T) {
 			virtual.Run(t, func(t *testing.T, c *virtual.Cluster) {
 				// Lanes merge and open again as the load falls and catches up, so partitions move too.
 				c.Start(5, func(c *node.Config) { c.LaneLoadBytes, c.RetireAfter = 64<<10, 5*time.Second })
+				if seed%2 == 1 {
+					mergeEveryTopic(t, c)
+				}
 				load := c.StartLoad()
 				random, names := rand.New(rand.NewPCG(seed, 0)), slices.Sorted(maps.Keys(faults))
 				for _, i := range random.Perm(len(names))[:5] {

@@ -12,7 +12,6 @@ import (
 	"github.com/twmb/franz-go/pkg/kversion"
 
 	"driftlog/internal/store"
-	"driftlog/test/known"
 	"driftlog/test/virtual"
 )
 
@@ -44,9 +43,7 @@ func TestACommitThatWasGivenUpTakesInNoBatchOfTheNextTransaction(t *testing.T) {
 		for reading.Err() == nil {
 			read += reader.PollFetches(reading).NumRecords()
 		}
-		if read == 2 {
-			known.Shows(t, "next-batch-committed", "both events are read")
-		} else if read != 1 {
+		if read != 1 {
 			t.Errorf("%d events are read, where one was committed", read)
 		}
 	})

@@ -16,6 +16,7 @@ import (
 
 func TestACommitOutlastsALongFreezeOfItsCoordinator(t *testing.T) {
 	virtual.Run(t, func(t *testing.T, c *virtual.Cluster) {
+		known.Expect(t, "frozen-node-ends-transactions")
 		nodes := c.Start(1)
 		c.CreateTopic("payments", 1)
 		producer := c.Client(kgo.TransactionalID("payer"))

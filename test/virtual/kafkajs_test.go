@@ -246,6 +246,7 @@ func TestANewEventOfKafkaJSThatIsLikeTheLastIsStored(t *testing.T) {
 // Nodes see just what they see of a producer that connects again for each event: see journal/bugs/kafkajs-unkeyed-duplicates.md.
 func TestAnEventThatKafkaJSDealsAgainAfterABrokenConnectionIsStoredOnce(t *testing.T) {
 	virtual.Run(t, func(t *testing.T, c *virtual.Cluster) {
+		known.Expect(t, "kafkajs-unkeyed-duplicates")
 		m := startMimic(t, c, kafkaJS, nil)
 		m.must(m.produce(0, "E"))
 		m.loseLeader(func(n *virtual.Node) { m.conns[n.Address].Close() })
@@ -258,6 +259,7 @@ func TestAnEventThatKafkaJSDealsAgainAfterABrokenConnectionIsStoredOnce(t *testi
 // The first send could not connect, so no node has seen it. KafkaJS has given its sequence to the second.
 func TestASendOfKafkaJSDoesNotOvertakeOneThatMetADeadNode(t *testing.T) {
 	virtual.Run(t, func(t *testing.T, c *virtual.Cluster) {
+		known.Expect(t, "kafkajs-overlapping-sends")
 		m := startMimic(t, c, kafkaJS, nil)
 		m.loseLeader((*virtual.Node).Kill)
 		if m.send(0, 0, "second"); m.produce(0, "first") == nil {

@@ -236,6 +236,7 @@ func TestLibrdkafkasListingHasTheGroupsOfANodeThatItHasNotHeardOf(t *testing.T) 
 
 func TestAListingHasTheGroupsOfANodeThatItsClientHasNotHeardOf(t *testing.T) {
 	virtual.Run(t, func(t *testing.T, c *virtual.Cluster) {
+		known.Expect(t, "moved-while-listed")
 		listed, newcomer := listWithoutNewcomer(t, c, asOlderLibrdkafka)
 		if len(listed) < listedNames {
 			known.Shows(t, "moved-while-listed", "the two lists have %d groups of %d", len(listed), listedNames)

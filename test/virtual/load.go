@@ -31,6 +31,7 @@ type Load struct {
 	cluster *Cluster
 	began   time.Time
 	ids     atomic.Int64 // for producers, transactions and commits
+	strict  atomic.Bool
 
 	// Writers end first, and readers once they have everything.
 	writing, reading         context.Context
@@ -80,6 +81,9 @@ func (c *Cluster) StartLoad() *Load {
 	l.AwaitProgress()
 	return l
 }
+
+// ExcuseNothing makes the symptoms of known bugs fail the test too.
+func (l *Load) ExcuseNothing() { l.strict.Store(true) }
 
 // now never gives one time twice, since the checker takes the order of events from their times.
 func (l *Load) now() time.Duration {

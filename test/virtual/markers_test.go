@@ -249,6 +249,7 @@ func TestAFetchOfLibrdkafkasMayNameAPartitionSeveralTimes(t *testing.T) {
 
 func TestAReaderInNoGroupDoesNotWaitForAMemberOnItsHost(t *testing.T) {
 	virtual.Run(t, func(t *testing.T, c *virtual.Cluster) {
+		known.Expect(t, "end-behind-a-commit")
 		r := startMember(t, c, "payments") // whose script now stands for another consumer with the same client.id
 		r.commit(1)
 		for range 10 {

@@ -35,6 +35,8 @@ type Node struct {
 	Address string
 	Host    *network.Host
 	Options []Option
+	// Login is for the HTTP port of a secured node, as "user:password@".
+	Login string
 
 	cluster  *Cluster
 	http     string
@@ -47,6 +49,7 @@ type Node struct {
 	wasReady atomic.Bool
 	frozenAt atomic.Pointer[freeze]
 	killed   atomic.Bool
+	stolen   atomic.Uint32
 }
 
 type freeze struct {
@@ -84,7 +87,13 @@ func (c *Cluster) launchAt(ip netip.Addr, options []Option) *Node {
 }
 
 func (n *Node) machine() node.Machine {
+	var processors func() float64
+	if cores := n.cluster.Cores; cores > 0 {
+		processors = func() float64 { return cores }
+	}
 	return node.Machine{
+		Processors: processors,
+		Stolen:     func() uint8 { return uint8(n.stolen.Load()) },
 		Listen: func(address string) (node.Listener, error) {
 			listener, err := n.Host.Listen(address)
 			if err != nil {
@@ -110,9 +119,11 @@ func (n *Node) machine() node.Machine {
 
 func (n *Node) String() string { return "node " + n.Host.IP.String() }
 
+func (n *Node) note(what string) { n.cluster.note(what, n.Host.IP) }
+
 // note puts what the test does among the nodes' logs.
-func (n *Node) note(what string) {
-	slog.New(slog.NewTextHandler(n.cluster.t.Output(), nil)).Info("THE TEST "+what, "at", n.Host.IP)
+func (c *Cluster) note(what string, at netip.Addr) {
+	slog.New(slog.NewTextHandler(c.t.Output(), nil)).Info("THE TEST "+what, "at", at)
 }
 
 // fault notes a fault now, and its end later.
@@ -167,10 +178,20 @@ func (n *Node) wake() {
 	}
 }
 
+// awaitThaw may be called on nil, for a request that is no node's.
 func (n *Node) awaitThaw() {
+	if n == nil {
+		return
+	}
 	if frozen := n.frozenAt.Load(); frozen != nil {
 		<-frozen.over
 	}
+}
+
+// Rob has the node's system say that its host steals so many percent of its processors' time. That slows nothing.
+func (n *Node) Rob(percent uint32) (heal func()) {
+	n.stolen.Store(percent)
+	return n.fault("a theft", func() { n.stolen.Store(0) })
 }
 
 // CutFromClients loses all packets between the node and any client.
@@ -191,7 +212,7 @@ func (n *Node) CutFromStore() (heal func()) {
 // Get asks the node's HTTP port. The status is 0 if there is no answer within a second.
 func (n *Node) Get(path string) (status int, body string) {
 	client := http.Client{Timeout: time.Second, Transport: &http.Transport{DialContext: n.cluster.rig.Dial, DisableKeepAlives: true, DisableCompression: true}}
-	response, err := client.Get("http://" + n.http + path)
+	response, err := client.Get("http://" + n.Login + n.http + path)
 	if err != nil {
 		return 0, err.Error()
 	}

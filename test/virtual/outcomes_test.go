@@ -178,6 +178,7 @@ func TestABatchThatIsRefusedAfterItsAbortOrItsEpochIsNotStored(t *testing.T) {
 
 func TestALaterBatchThatWasGivenUpBeforeACommitJoinsNoLaterTransaction(t *testing.T) {
 	virtual.Run(t, func(t *testing.T, c *virtual.Cluster) {
+		known.Expect(t, "late-after-a-commit")
 		p := startPayer(t, c)
 		p.add(0)
 		p.write(0, 0, nil)

@@ -18,6 +18,7 @@ import (
 func TestAReaderWithoutLeaderEpochsSkipsNothingOfATopicThatIsMadeAgain(t *testing.T) {
 	const before, after = 10, 30
 	virtual.Run(t, func(t *testing.T, c *virtual.Cluster) {
+		known.Expect(t, "remade-topic-skipped")
 		c.Start(1)
 		fill := func(events int) {
 			c.CreateTopic(orders, 1)

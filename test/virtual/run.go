@@ -12,44 +12,83 @@
 //		})
 //	}
 //
-// Tests need the build tag "synctests", with which franz-go's locks let time pass. The order of goroutines is
-// random, so two runs differ. Computing takes no time and memory has no end. See journal/virtual-time.md.
+// Tests need the build tag "synctests", with which franz-go's locks let time pass. Under "make test-virtual" a seed decides
+// the order of goroutines and every random number, so a run repeats. Computing takes no time and memory has no end. See journal/virtual-time.md.
 //
 // # Where to start
 //
+//	process.go       each test's process, and its seed
 //	cluster.go       starting nodes and making clients
 //	node.go          what can be done to one node
+//	real_door.go     a door, and what can be done to it
 //	store.go         the bucket, and its faults
 //	load.go          producers, and the record of what clients see
 //	groups.go        consumer groups
 //	transactions.go  transactional clients
+//	times.go         how long clients have waited
 //	judge.go         the audit, and the verdict of test/chaos/check
 package virtual
 
 import (
+	"cmp"
+	"fmt"
+	"math/rand/v2"
 	"os"
-	"os/exec"
-	"regexp"
 	"runtime/debug"
-	"strings"
+	"runtime/metrics"
 	"sync/atomic"
 	"testing"
+	"testing/cryptotest"
 	"testing/synctest"
 	"time"
-)
 
-// childVariable names the test that a process was started for. Set it by hand to run that test under a debugger or a profiler.
-const childVariable = "DRIFTLOG_VIRTUAL_TEST"
+	"driftlog/internal/processor"
+)
 
 // Run gives a test an empty cluster, in parallel with other tests. It must be all that the test or subtest does.
 //
 // Each test gets a process of its own, since nodes keep channels in pools, and a channel may be used in only one bubble of virtual time.
 func Run(t *testing.T, test func(*testing.T, *Cluster)) {
 	t.Helper()
+	run(t, nextSeed(t), *twice, test)
+}
+
+// RunTwice is [Run], but with a seed it also fails unless a second run prints just the same.
+func RunTwice(t *testing.T, test func(*testing.T, *Cluster)) {
+	t.Helper()
+	run(t, nextSeed(t), true, test)
+}
+
+// RunSeeds is [Run] in a subtest for each of so many seeds, or as many as -seeds asks for. The test draws what it needs from math/rand/v2.
+func RunSeeds(t *testing.T, count uint64, test func(*testing.T, *Cluster)) {
+	t.Helper()
+	t.Parallel()
+	if !hasSeededRuntime {
+		count = max(1, count/4) // the race detector makes a run eight times as dear
+	}
+	for range cmp.Or(*seedCount, count) {
+		seed := nextSeed(t)
+		t.Run(fmt.Sprint("seed-", seed), func(t *testing.T) { run(t, seed, *twice, test) })
+	}
+}
+
+// NeedSeeds skips a test if Go's runtime is as it comes, as under the race detector.
+func NeedSeeds(t *testing.T) {
+	t.Helper()
+	if !hasSeededRuntime {
+		t.Skip("this test needs the seeded runtime of make test-virtual")
+	}
+}
+
+func run(t *testing.T, seed uint64, twice bool, test func(*testing.T, *Cluster)) {
+	t.Helper()
 	if os.Getenv(childVariable) != t.Name() {
 		t.Parallel()
-		runInChild(t)
+		runInChild(t, seed, twice)
 		return
+	}
+	if os.Getenv(seedVariable) != "" {
+		cryptotest.SetGlobalRandom(new(testing.T), rand.Uint64()) // it would refuse t, if a parent is parallel
 	}
 	var beats atomic.Int64
 	go watchClock(t, &beats)
@@ -60,35 +99,26 @@ func Run(t *testing.T, test func(*testing.T, *Cluster)) {
 			}
 		}()
 		defer time.AfterFunc(time.Hour, func() { giveUp("the test has not ended after an hour of virtual time") }).Stop()
+		defer func() { t.Logf("the run ends at %s, and draws %x", time.Now().Format(time.StampNano), rand.Uint64()) }()
 		test(t, newCluster(t))
 	})
 }
 
-func runInChild(t *testing.T) {
-	t.Helper()
-	pattern := "^" + strings.ReplaceAll(regexp.QuoteMeta(t.Name()), "/", "$/^") + "$"
-	args := []string{"-test.v", "-test.run", pattern}
-	if deadline, has := t.Deadline(); has {
-		args = append(args, "-test.timeout", (time.Until(deadline) * 9 / 10).String()) // its stacks are the ones that matter
-	}
-	child := exec.Command(os.Args[0], args...)
-	// Nodes size some queues by GOMAXPROCS, so it is the same on every machine.
-	child.Env = append(os.Environ(), childVariable+"="+t.Name(), "GOMAXPROCS=1")
-	output, err := child.CombinedOutput()
-	if t.Output().Write(output); err != nil {
-		t.Errorf("the test's process: %v", err)
-	} else if !strings.Contains(string(output), "--- PASS: "+t.Name()) {
-		t.Error("the test's process did not run it")
-	}
-}
-
-// watchClock runs in real time.
+// watchClock runs in real time. It does not count the time in which the process has work and is given no processor.
 func watchClock(t *testing.T, beats *atomic.Int64) {
-	const patience = 60 // looks, a second apart: they are counted, so that a process that is held back is not blamed
-	for still := 0; sleep(t.Context(), time.Second); still++ {
-		if beats.Swap(0) > 0 {
+	runnable := [...]metrics.Sample{{Name: "/sched/goroutines/runnable:goroutines"}}
+	var still time.Duration
+	for used := processor.Used(); sleep(t.Context(), time.Second); used = processor.Used() {
+		metrics.Read(runnable[:])
+		switch {
+		case beats.Swap(0) > 0:
 			still = 0
-		} else if still >= patience {
+		case runnable[0].Value.Uint64() == 0:
+			still += time.Second
+		default:
+			still += processor.Used() - used
+		}
+		if still > time.Minute {
 			giveUp("virtual time stands still: some goroutine spins, or waits for a sync.Mutex whose holder waits for time to pass")
 		}
 	}

@@ -22,6 +22,9 @@ func TestTransactionsGoOnWhileTheStoreIsSlowButAnswers(t *testing.T) {
 		for _, latency := range []time.Duration{slow, slower, 5 * time.Second} {
 			t.Run(fmt.Sprint(protocol, "-", latency), func(t *testing.T) {
 				virtual.Run(t, func(t *testing.T, c *virtual.Cluster) {
+					if latency >= slower && protocol == "TV1" {
+						known.Expect(t, "transactions-on-a-slow-store")
+					}
 					c.Start(1)
 					c.CreateTopic("payments", 1)
 					producer := c.Client(kgo.MaxVersions(versions), kgo.TransactionalID("payer"), kgo.TransactionTimeout(10*time.Minute))

@@ -75,6 +75,23 @@ func Flaky(share float64) Fault {
 	}
 }
 
+// OneWriteASecond refuses a change to a key within a second of the last, as Google does.
+func OneWriteASecond() Fault {
+	var mu sync.Mutex
+	last := map[string]time.Time{}
+	return func(r Request, fate *Fate) {
+		mu.Lock()
+		defer mu.Unlock()
+		switch {
+		case r.Op == store.Get || r.Op == store.List:
+		case time.Since(last[r.Key]) < time.Second:
+			fate.Err, fate.Lands = store.ErrKeyBusy, false
+		default:
+			last[r.Key] = time.Now()
+		}
+	}
+}
+
 func newStore() *Store { return &Store{Objects: driver.NewMemory(), faults: map[*Fault]bool{}} }
 
 // NewBucket adds an empty bucket with the same latency and faults, and returns the option that puts a node on it.
@@ -82,6 +99,11 @@ func (s *Store) NewBucket(name string) (*driver.Memory, Option) {
 	objects, url := driver.NewMemory(), "s3://"+name
 	s.others.Store(url, objects)
 	return objects, func(c *node.Config) { c.Store = url }
+}
+
+// ForATool is a further bucket, with the store's latency and faults. Its requests have no node.
+func (s *Store) ForATool(objects *driver.Memory) store.Bucket {
+	return &bucket{store: s, objects: objects}
 }
 
 func (s *Store) named(url string) *driver.Memory {
@@ -108,7 +130,7 @@ func (s *Store) fateOf(r Request) Fate {
 	faults := slices.Collect(maps.Keys(s.faults))
 	s.mu.Unlock()
 	fate := Fate{Latency: minLatency + rand.N(maxLatency-minLatency)}
-	if r.Node.killed.Load() {
+	if r.Node != nil && r.Node.killed.Load() {
 		return Fate{Latency: fate.Latency, Err: errors.New("this process has ended")}
 	}
 	for _, fault := range faults {

@@ -98,7 +98,7 @@ func (a *author) end(how func(kgo.TransactionEndTry) (committed bool, _ error)) 
 		committed, err = how(kgo.TransactionEndTry(commits))
 	}
 	switch bug, open := known.Find(bugOfOffsets(err)); {
-	case open:
+	case open && !a.load.strict.Load():
 		a.record(history.Entry{Kind: history.Ended, Outcome: history.WasAborted})
 		a.load.cluster.t.Log(bug.Shown(err.Error()))
 		return true

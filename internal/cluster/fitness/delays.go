@@ -17,7 +17,7 @@ const (
 	stalledMargin, linkMargin, workMargin = 300 * time.Millisecond, 50 * time.Millisecond, 100 * time.Millisecond
 	// A round trip to a peer that takes queueMargin has waited for a processor or a link.
 	queueMargin = linkMargin / 5
-	// If that or its ticks wait, and the node gets one part in busyShare of its processors' time, it is busy, and not starved.
+	// If that, its ticks or its appends wait, and the node gets one part in busyShare of its processors' time, it is busy, and not starved.
 	busyShare = 4
 )
 
@@ -42,12 +42,19 @@ func (d Delays) less(wait time.Duration) Delays {
 // A window is the Delays so far.
 type window struct {
 	awake, stalled time.Duration
+	// reading, readingLive and flushing are the most that [Work] has had.
+	reading, readingLive, flushing time.Duration
 	// puts and appends have a sample for each tick in which one ended. waited is for how much of it some append was waiting.
 	puts, appends []time.Duration
 	waited        time.Duration
 	echoes        map[format.NodeID]echoes
 	// full says that the node has held appends back, and starved that it alone can get its lane neither from the owner nor from the store.
 	full, starved bool
+	// queued says that appends have waited at its gate for a processor.
+	queued bool
+
+	// committed is the load that its lanes have taken in.
+	committed float64
 
 	// These are as the window began, or at the last tick.
 	began, computed       time.Duration
@@ -85,6 +92,20 @@ func (w *window) link() (best time.Duration) {
 // strained reports whether the node is late or full. It does not wait for the window's end, since members go by it.
 func (j *Judge) strained() bool { return j.window.full || j.window.wasFull || j.queues() }
 
+// PutsLag reports whether an owner is strained, or its puts take clearly longer than its neighbours'.
+func (j *Judge) PutsLag() bool {
+	return j.work.Owns && (j.strained() || !j.window.idle && j.signs.Put > j.usualPut()+linkMargin)
+}
+
+// MostOwnersAreStrained is of the neighbours, and false if none has a lane.
+func (j *Judge) MostOwnersAreStrained() bool {
+	owners, strained := 0, 0
+	for _, n := range j.company.Neighbours {
+		owners, strained = owners+oneIf(n.Owns), strained+oneIf(n.Owns && n.Strained)
+	}
+	return 2*strained > owners
+}
+
 // fullOfBytes leaves out a node that is full with hardly any, which is short of slots and not of bandwidth.
 func (j *Judge) fullOfBytes() bool { return j.strained() && j.window.wasStored >= strainedBytes }
 
@@ -97,12 +118,21 @@ func (j *Judge) queues() bool {
 func (j *Judge) observeDelays() {
 	w, work := &j.window, &j.work
 	w.awake, w.stalled, w.full = w.awake+work.Awake, w.stalled+work.Overdue, w.full || work.HoldsBack
+	w.reading, w.readingLive = max(w.reading, work.Reading), max(w.readingLive, work.ReadingLive)
+	w.flushing = max(w.flushing, work.Flushing)
+	w.committed += float64(work.Committing) * work.Awake.Seconds()
 	if work.Store.Claims != w.claims {
 		w.claims, w.puts = work.Store.Claims, append(w.puts, work.Store.LastClaim)
 	}
-	if took := work.Clients.AppendTook; took > 0 {
-		w.appends = append(w.appends, took)
+	// With a pressed gate the queue only follows from appends that are late anyway. All queues that last count alike, so a flood makes nobody late.
+	var queued time.Duration
+	if !work.Pressed {
+		queued = min(work.Queued, delayWindow)
 	}
+	if took := work.Clients.AppendTook; took > 0 {
+		w.appends = append(w.appends, took+queued)
+	}
+	w.queued = w.queued || queued > workMargin
 	if work.Clients.Appending {
 		w.waited += work.Awake
 	}
@@ -128,7 +158,7 @@ func (j *Judge) closeWindow() {
 		moved = j.work.Store.Moved - w.stored // the trouble is on the way to the store, which the other bytes do not take
 	}
 	push(w.rates[:], moved*1000/length.Milliseconds())
-	busy := busyShare*(j.work.Computed-w.computed) >= length && (own.Link >= queueMargin || own.Stalled > stalledMargin)
+	busy := busyShare*(j.work.Computed-w.computed) >= length && (own.Link >= queueMargin || own.Stalled > stalledMargin || w.queued)
 	own.Rate, own.Latency = slices.Max(w.rates[:]), j.work.Store.Latency
 	j.window = window{
 		began: j.now, computed: j.work.Computed, claims: w.claims, moved: j.work.Moved, stored: j.work.Store.Moved,
@@ -141,6 +171,11 @@ func (j *Judge) closeWindow() {
 	} else {
 		j.arrears = max(j.arrears-1, 0)
 	}
+	j.observeDecline(output{
+		committed: int64(w.committed / w.awake.Seconds()), moved: (j.work.Moved - w.moved) * 1000 / length.Milliseconds(),
+		computed: int64((j.work.Computed - w.computed) * time.Second / length),
+		served:   (j.work.Moved - w.moved - j.window.wasStored) * 1000 / length.Milliseconds(),
+	}, &w)
 	if j.arrears == 0 {
 		j.timelyAt = j.now
 	}

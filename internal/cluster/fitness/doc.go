@@ -7,16 +7,21 @@
 //	storeless   the store has not answered for 0.7 s, and its neighbours' probes land   its standbys take its lanes
 //	stuck       it has got nothing done for 3 s, and its neighbours' probes land     it gives up all its work
 //	slow        it is late, and their probes move twice its bytes                    likewise, if the cluster can spare it
+//	            it is an owner, and late for no more work than it did on time        likewise, and with no probe
+//	            it is a member, serves half of what it did, and cannot get its lane   likewise
 //	unvisited   its clients have vanished, and its neighbours' have not              it only leaves the maps
 //
 // A node that alone is refused a pack is stuck too, for as long as that lasts, if the cluster can spare it.
-// The first ends with any answer. The next two end when the node passes the probe that its neighbours did, after a wait that doubles with each relapse.
+// The first ends with any answer, unless the answers stay as late: then the node is slow at once.
+// The next two end when the node passes the probe that its neighbours did, after a wait that doubles with each relapse.
 // While no neighbour is fit, a node serves as well as it can.
 //
 // # Where to start
 //
 //	judge.go    when a spell begins and ends
+//	far.go      whether a silence has only turned into late answers
 //	delays.go   whether a node is late
+//	decline.go  whether a late owner has got worse, or its work has grown
 //	crowding.go what is forgiven when all are short of processor
 //	recovery.go what is forgiven when the store has been slow for all
 //	probe.go    what a node tries out, for itself or for a neighbour

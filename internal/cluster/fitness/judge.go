@@ -44,14 +44,19 @@ type Work struct {
 
 	// Ready says that it is a place to send clients to, and Named that maps do, or would if it were visited. Coordinates says that it has groups.
 	Ready, Named, Coordinates bool
-	// Owns says that it has a lane. One has committed nothing for Undecided while UndecidedBytes waited. HoldsBack says that one admits no more.
+	// Owns says that it has a lane, and no seat. One has committed nothing for Undecided while UndecidedBytes waited. HoldsBack says that one admits no more.
 	Owns, HoldsBack bool
 	Undecided       time.Duration
 	UndecidedBytes  int64
-	// Pressed says that its gate admits less.
+	// Committing is the load that its lanes take in just now.
+	Committing int64
+	// Pressed says that its gate admits less, and Queued is how long appends wait there.
 	Pressed bool
-	// Reading is for how long it has been trying to read something from the store.
-	Reading time.Duration
+	Queued  time.Duration
+	// Reading is for how long it has been trying to read something from the store. ReadingLive counts only what waits for no pace, such as new events.
+	Reading, ReadingLive time.Duration
+	// Flushing is the age of its oldest request of a flush's class.
+	Flushing time.Duration
 	// Refused says that the store denies it old events, which its peers have shown that they can get.
 	Refused bool
 	Seat    Seat
@@ -65,11 +70,13 @@ type Company struct {
 	Nodes, Slow, SlowAhead int
 	// Stuck and StuckAhead are likewise.
 	Stuck, StuckAhead int
+	// Heir is the least of those that stand by for this node's lanes.
+	Heir Heir
 }
 
 type Neighbour struct {
 	Signs
-	// Owns says that it has a lane. Leads says that this node is one of its members, and Follows that it is one of this node's.
+	// Owns is as in [Work]. Leads says that this node is one of its members, and Follows that it is one of this node's.
 	Owns, Leads, Follows bool
 }
 
@@ -84,7 +91,13 @@ type Verdict struct {
 	// Silent says that the store does not answer this node, and Refusing that appends are to get an error for that.
 	// Storeless says that it is silent, and that others may do better.
 	Silent, Refusing, Storeless bool
-	Delays                      Delays
+	// Witnessed says that it is storeless while its neighbours have shown that the store serves them.
+	Witnessed bool
+	// Far says that it is slow because its puts take as long as a silence, so that a hand-over would too.
+	Far bool
+	// Behind says that it is late or full, or the store silent, so that its lanes may commit less than they are offered.
+	Behind bool
+	Delays Delays
 	// Outpaced says that it is a member whose processors make it late while its crew is not, so some of its clients would do better at its mates.
 	// Relieves says that it should get its lane's events from the store, to spare its owner's link.
 	Outpaced, Relieves bool
@@ -107,9 +120,11 @@ type Judge struct {
 
 	lag       time.Duration
 	storeless bool
+	farness   farness
 	recovery  recovery
 	crowding  crowding
 	window    window
+	decline   decline
 	arrears   int
 	// timelyAt is when it last had no arrears, and doubtedUntil when those that it has had will be forgiven.
 	timelyAt, doubtedUntil time.Duration
@@ -120,6 +135,8 @@ type Judge struct {
 
 	spell spell
 	wait  backoff
+	// soundRate is from before the first spell of a series.
+	soundRate int64
 }
 
 // A spell is a time of being unfit. The zero spell is none.
@@ -132,6 +149,8 @@ type spell struct {
 	stalled time.Duration
 	// refused says that it began only for a refused pack.
 	refused bool
+	// far says that it began with a silence, after which the store's answers stayed as late, or with an owner's collapse.
+	far bool
 }
 
 // A backoff is a wait that doubles with each relapse. Another kind of trouble is no relapse.
@@ -157,7 +176,7 @@ func (j *Judge) Tick(now time.Duration, work Work, company Company) {
 	j.now, j.work, j.company = now, work, company
 	j.lag = min(work.Undecided, j.lag+work.Awake)
 	j.observeProbe()
-	j.observeSilence()
+	j.observeSilence(earlier)
 	j.observeRecovery(earlier)
 	j.observeDelays()
 	j.observeSeat()
@@ -171,6 +190,13 @@ func (j *Judge) Tick(now time.Duration, work Work, company Company) {
 		j.spell.refused = true
 	case s.refused && company.SlowAhead+company.StuckAhead >= j.quota() && j.stalled() < j.length(suspectLag):
 		j.spell, j.wait.endedAt = spell{}, now // more have fallen at the same moment, and it can still take appends
+	case s == spell{} && j.far() && company.Slow < j.quota():
+		j.beginSpell(format.Slow, leastSlow, probeBytes(j.signs.Rate))
+		j.spell.far = true
+	case s == spell{} && j.declined() && company.Slow < j.quota():
+		collapsed := j.decline.collapsed()
+		j.beginSpell(format.Slow, leastSlow, minProbeBytes)
+		j.spell.far = collapsed
 	case s == spell{} && j.slow() && company.Slow < j.quota():
 		j.beginSpell(format.Slow, leastSlow, probeBytes(j.signs.Rate))
 	case s != spell{} && j.hasWaited() && j.probing.provedAt > s.began && j.stalled() < j.length(suspectLag):
@@ -184,8 +210,13 @@ func (j *Judge) Tick(now time.Duration, work Work, company Company) {
 }
 
 func (j *Judge) beginSpell(condition format.Condition, least time.Duration, proof int64) {
+	// A slow node must show the rate that its work took when it was sound. What it moves now may be next to nothing.
+	if j.wait.begin(j.now, least); condition == format.Slow {
+		j.soundRate = max(j.decline.sound.moved, j.soundRate*int64(oneIf(j.wait.length > least)))
+		proof = max(proof, probeBytes(j.soundRate/headroom))
+	}
 	j.spell, j.arrears = spell{condition: condition, began: j.now, proof: proof, stalled: j.crowding.worst()}, 0
-	j.wait.begin(j.now, least)
+	j.decline = decline{}
 }
 
 // InDoubt reports whether the node has lately been unfit, or late for a cause that could have made it so.
@@ -216,10 +247,11 @@ func (j *Judge) backlog() int64 {
 func (j *Judge) silent() bool { return j.work.Store.Silence > j.length(store.Silent) }
 
 // observeSilence needs no witness for a node that has no neighbour, since its lanes may be gone without its hearing of it.
-func (j *Judge) observeSilence() {
+func (j *Judge) observeSilence(earlier store.Health) {
 	health := j.work.Store
 	witnessed := j.outdone(1, health.Silence) || len(j.company.Neighbours) == 0
 	j.storeless = j.silent() && (j.storeless || witnessed || health.Silence > j.length(outage) && !health.Throttling)
+	j.storeless = j.observeFarness(earlier) || j.storeless
 }
 
 func (j *Judge) stuck() bool {
@@ -258,8 +290,8 @@ func (j *Judge) Verdict() Verdict {
 	unvisited := v.absent && j.someVisited(func(Neighbour) bool { return true })
 	return Verdict{
 		Condition: j.condition(), Lag: j.lag, Stuck: j.lag >= j.length(store.GiveUp) || j.spell.condition == format.Stuck,
-		Silent: j.silent(), Refusing: j.work.Store.Silence > refuseAfter, Storeless: j.storeless,
-		Outpaced: j.outpaced(), Relieves: j.relieves,
+		Silent: j.silent(), Refusing: j.work.Store.Silence > refuseAfter, Storeless: j.storeless, Witnessed: j.storeless && j.farness.watching, Far: j.spell.far,
+		Behind: j.strained() || j.silent(), Outpaced: j.outpaced(), Relieves: j.relieves,
 		Delays: j.signs.Delays, Probe: j.wantedProbe(), DropProbe: j.probeFailed(),
 		Unvisited: unvisited, CallSelf: j.wantsCall(), Answers: v.answered.happened && !v.shut(), Shut: unvisited && (v.shut() || v.unheard.cut > 0),
 	}

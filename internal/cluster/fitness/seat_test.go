@@ -46,6 +46,19 @@ func TestOnlyABusyMemberThatIsLateAloneIsOutpaced(t *testing.T) {
 	}
 }
 
+func TestAMemberWhoseAppendsAloneQueueForItsProcessorsIsOutpacedAndNotSlow(t *testing.T) {
+	m := newMember()
+	m.work.Queued = time.Minute
+	for range 30 {
+		if v := m.after(); !v.Outpaced || m.InDoubt() {
+			t.Fatalf("after %v: %+v", m.now, v)
+		}
+	}
+	if m.owner.Crew.Append = usualPut + delayWindow; m.after().Outpaced {
+		t.Error("its mates have queues too")
+	}
+}
+
 func TestAMemberDoesWithoutBodiesOnlyToRelieveItsOwnersLink(t *testing.T) {
 	m := newMember()
 	if m.work.Pressed = true; m.after().Relieves {

@@ -8,7 +8,7 @@ import (
 )
 
 // When all its clients' machines stop answering a node, they are cut off from it, or else they have failed themselves. It leaves the maps
-// at once only if one of those very machines keeps sending requests to a neighbour meanwhile. One whose own network blinks does not.
+// at once only if one of those very machines keeps sending requests to a neighbour meanwhile, which only a producer id can show. One whose own network blinks does not.
 
 const (
 	// A roll call finds a machine silent once it has owed an answer for two glimpses. It must be heard elsewhere in both, and in the next.
@@ -21,9 +21,9 @@ type Machines string
 
 const hashBytes = 4
 
-// MachineHash stands for a machine by its address and one of its clients, since machines behind a NAT share the address. It is never 0.
-func MachineHash(host string, client uint64) uint32 {
-	return max(1, crc32.ChecksumIEEE(binary.BigEndian.AppendUint64([]byte(host), client)))
+// MachineHash stands for a machine by its address and one of its producer ids. Machines behind a NAT share the address, and may share a client.id. It is never 0.
+func MachineHash(host string, producerID int64) uint32 {
+	return max(1, crc32.ChecksumIEEE(binary.BigEndian.AppendUint64([]byte(host), uint64(producerID))))
 }
 
 // Add takes results of [MachineHash].
@@ -48,7 +48,7 @@ func (m Machines) overlaps(other Machines) bool {
 
 // A RollCall is what the kernel says of the machines whose clients have been served here, while no request comes.
 type RollCall struct {
-	// Silent is how many have stopped answering together, and Missed are those, once for each silent client. There are none if any other may still answer, or if they have only one client.
+	// Silent is how many have stopped answering together, and Missed are those, once for each silent producer that has an id. There are none if any other may still answer, or if they have only one client.
 	Silent int
 	Missed Machines
 	// Answered says that one which had stopped has just been heard again.

@@ -1,6 +1,6 @@
 // Package links knows which peers a node hears, and holds what it has to say to them. It is pure.
 //
-// A link begins with any [Message] from a peer, and ends when the peer hangs up or has been silent for too long.
+// A link begins with any [Message] from a peer, and ends when the peer hangs up or has been silent for too long. That is sooner for a punctual one: see overdue.go.
 // Pings keep it up. They carry each end's [fitness.Signs], time the round trip, and show when a statement has been lost.
 //
 // A link says nothing of whether the peer hears us, or of nodes further away. That is for package presence.
@@ -19,6 +19,8 @@ import (
 
 const (
 	PingInterval = 100 * time.Millisecond
+	// TickInterval is how often a Table expects Tick.
+	TickInterval = PingInterval / 4
 	// Every pingsPerEcho-th ping asks for an echo.
 	pingsPerEcho = 3
 	// Silence is how long a peer may be quiet before it is no longer heard, and for so many round trips to the
@@ -34,7 +36,11 @@ const (
 type Table struct {
 	now    time.Duration
 	links  map[format.NodeID]*link
+	peers  []format.NodeID // nil once links has changed
 	outbox []Envelope
+	// rhythms outlast their links by a moment. ownGap is what this node's own stalls would make of a punctual peer's pings.
+	rhythms map[format.NodeID]*rhythm
+	ownGap  longest
 
 	pings    int
 	lastPing time.Duration
@@ -52,18 +58,21 @@ type link struct {
 	signs        fitness.Signs // from its last ping
 }
 
-func NewTable(now time.Duration) *Table { return &Table{now: now, links: map[format.NodeID]*link{}} }
+func NewTable(now time.Duration) *Table {
+	return &Table{now: now, links: map[format.NodeID]*link{}, rhythms: map[format.NodeID]*rhythm{}}
+}
 
-// Tick lets time pass, given the round trip to the nearest peer. It reports whether some link has ended, or stopped being fresh.
+// Tick lets time pass, given the round trip to the nearest peer. It reports whether some link has ended or stopped being fresh, or some peer has become overdue.
 func (t *Table) Tick(now, echo time.Duration) (changed bool) {
 	gap := now - t.now
 	t.now = now
+	changed = t.judgeRhythms(gap, echo)
 	for peer, l := range t.links {
 		switch {
 		case gap > timing.Hiccup:
 			l.heardAt += gap
-		case now-l.heardAt > min(Silence+echoesOfSilence*echo, WireSilence):
-			delete(t.links, peer)
+		case now-l.heardAt > min(Silence+echoesOfSilence*echo, WireSilence) || t.Overdue(peer):
+			t.Close(peer)
 			changed = true
 		case now-l.heardAt > Silence/2 && now-gap-l.heardAt <= Silence/2:
 			changed = true
@@ -80,12 +89,13 @@ func (t *Table) Open(peer format.NodeID) bool {
 	if t.Has(peer) {
 		return false
 	}
-	t.links[peer] = &link{heardAt: t.now, agreedAt: t.now}
+	t.links[peer], t.peers = &link{heardAt: t.now, agreedAt: t.now}, nil
 	return true
 }
 
 // Received takes a message on an open link.
 func (t *Table) Received(from format.NodeID, m Message) {
+	t.noteRhythm(from)
 	l := t.links[from]
 	if l.heardAt = t.now; m.Echo == 0 && m.Probe != 0 {
 		t.Send(from, Message{Echo: m.Probe})
@@ -98,6 +108,7 @@ func (t *Table) Received(from format.NodeID, m Message) {
 // Close ends a link, and reports whether there was one.
 func (t *Table) Close(peer format.NodeID) bool {
 	defer delete(t.links, peer)
+	t.peers = nil
 	return t.Has(peer)
 }
 
@@ -117,7 +128,7 @@ func (t *Table) Disagrees(peer format.NodeID, difference uint64, nodes int) bool
 
 // Ping sends one to everyone, if that is due.
 func (t *Table) Ping(digest uint64, signs func() fitness.Signs) {
-	if t.now-t.lastPing < PingInterval {
+	if t.now-t.lastPing < PingInterval-TickInterval/2 { // or a tick that is a little early would put it off to the next
 		return
 	}
 	ping := Message{Digest: digest, Signs: signs()}
@@ -147,8 +158,13 @@ func (t *Table) Outbox() (outbox []Envelope) {
 	return outbox
 }
 
-// Peers are those that are heard, in order.
-func (t *Table) Peers() []format.NodeID { return slices.Sorted(maps.Keys(t.links)) }
+// Peers are those that are heard, in order. The slice is shared, and never changes.
+func (t *Table) Peers() []format.NodeID {
+	if t.peers == nil {
+		t.peers = slices.Clip(slices.Sorted(maps.Keys(t.links)))
+	}
+	return t.peers
+}
 
 func (t *Table) Has(peer format.NodeID) bool { return t.links[peer] != nil }
 

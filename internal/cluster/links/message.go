@@ -18,7 +18,7 @@ type Message struct {
 	// Offer is for [chain.Follower.Offer], from Lane's owner to its standby. No Table sees it.
 	Lane  format.LaneID
 	Offer []byte
-	// Heard is the sender's [fitness.Clients.Heard], and comes alone. It travels as an offer for noLane, which commit 5b3c11be drops.
+	// Heard is the sender's [fitness.Clients.Heard], and comes alone. It travels as an offer for noLane.
 	Heard fitness.Machines
 	// Release is for [roles.Ownerships.TakeRelease], and for no Table either.
 	Release []byte
@@ -45,8 +45,8 @@ type Envelope struct {
 	Message Message
 }
 
-// Encode writes the message for a peer that speaks a version. All that are served have the same bytes so far.
-func (m Message) Encode(e *format.Encoder, _ format.Version) {
+// Encode writes a message for a peer that speaks a version. All that are served have the same bytes so far.
+func (c *Codec) Encode(e *format.Encoder, m Message, _ format.Version) {
 	if m.Heard != "" {
 		m.Lane, m.Offer = noLane, []byte(m.Heard)
 	}
@@ -54,7 +54,7 @@ func (m Message) Encode(e *format.Encoder, _ format.Version) {
 	m.Signs.Encode(e)
 	fitness.EncodeDuration(e, m.Probe)
 	fitness.EncodeDuration(e, m.Echo)
-	format.EncodeList(e, m.Statements, (*format.Encoder).Statement)
+	format.EncodeList(e, m.Statements, c.encodeStatement)
 	e.Lane(m.Lane)
 	e.Bytes(m.Offer)
 	e.Bytes(m.Release)
@@ -63,10 +63,10 @@ func (m Message) Encode(e *format.Encoder, _ format.Version) {
 	}
 }
 
-func DecodeMessage(d *format.Decoder, _ format.Version) Message {
+func (c *Codec) Decode(d *format.Decoder, _ format.Version) Message {
 	m := Message{Digest: d.Uint()}
 	m.Signs, m.Probe, m.Echo = fitness.DecodeSigns(d), fitness.DecodeDuration(d), fitness.DecodeDuration(d)
-	m.Statements = format.DecodeList(d, (*format.Decoder).Statement)
+	m.Statements = format.DecodeList(d, c.decodeStatement)
 	m.Lane, m.Offer, m.Release = d.Lane(), d.Raw(d.Len()), d.Raw(d.Len())
 	if m.Lane == noLane && len(m.Offer) > 0 {
 		m.Lane, m.Offer, m.Heard = 0, nil, fitness.Machines(m.Offer)

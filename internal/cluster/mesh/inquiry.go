@@ -19,6 +19,8 @@ const (
 	Report Service = "driftlog-report"
 	Spans  Service = "driftlog-spans"
 	Browse Service = "driftlog-browse"
+	// Clients takes a second to answer.
+	Clients Service = "driftlog-clients"
 	// Catalog is for a node that cannot read it from the store.
 	Catalog Service = "driftlog-catalog"
 	// CatalogSlot has the peer read one slot from the store.

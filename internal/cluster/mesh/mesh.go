@@ -61,6 +61,8 @@ type Config struct {
 	MayCall   func(context.Context, *format.Statement) error
 	MayAnswer func(ctx context.Context, caller format.NodeID, awaitWord func() error) error
 	SentBytes prometheus.Counter
+	// Wrote, if set, is told of each write to a peer after the handshake, as it is on the wire. It must not block.
+	Wrote func(peer format.NodeID, service Service, bytes int)
 	// Now is by the clock of the node's [links.Table].
 	Now func() time.Duration
 	// These are called with no lock held.
@@ -76,12 +78,16 @@ type Mesh struct {
 	config Config
 	tls    atomic.Pointer[tls.Config]
 	moved  atomic.Int64
+	codec  links.Codec
+	coders *coders
 
 	mu sync.Mutex
 	// wires has two for a peer if both ends dialled at once. Both ends send on the same one,
 	// and the other closes for its silence.
 	wires    map[format.NodeID][]*wire
 	dialling map[format.NodeID]bool
+	// forgotAt is when the codec last did.
+	forgotAt time.Time
 }
 
 type wire struct {
@@ -93,7 +99,7 @@ type wire struct {
 }
 
 func New(config Config) (*Mesh, error) {
-	m := &Mesh{config: config, wires: map[format.NodeID][]*wire{}, dialling: map[format.NodeID]bool{}}
+	m := &Mesh{config: config, coders: newCoders(), wires: map[format.NodeID][]*wire{}, dialling: map[format.NodeID]bool{}}
 	return m, m.UseSecret(config.Secret)
 }
 
@@ -121,17 +127,22 @@ func (m *Mesh) Accept(ctx context.Context, listener net.Listener) {
 			time.Sleep(timing.KeepAlive) // out of file descriptors, most likely
 			continue
 		}
-		caller := unproven.add(conn)
+		caller := unproven.add(tlsio.Direct(conn))
 		go func() {
-			permit := m.config.Pauses.Permit(time.Now()) // the caller can ask nothing before the handshake
-			secured := tlsio.Server(countedConn{caller, &m.moved}, m.offeringAll())
-			peer, err := m.greet(secured)
-			unproven.remove(caller)
-			if err == nil {
-				m.answer(pause.With(ctx, permit), secured, peer)
-			}
+			m.accepted(ctx, caller, m.offeringAll(), func() { unproven.remove(caller) })
 			conn.Close()
 		}()
+	}
+}
+
+func (m *Mesh) accepted(ctx context.Context, conn net.Conn, offered *tls.Config, greeted func()) {
+	permit := m.config.Pauses.Permit(time.Now()) // the caller can ask nothing before the handshake
+	counted := &countedConn{Conn: conn, mesh: m}
+	secured := tlsio.Server(counted, offered)
+	peer, err := m.greet(secured)
+	if greeted(); err == nil {
+		counted.name(peer, secured)
+		m.answer(pause.With(ctx, permit), secured, peer)
 	}
 }
 
@@ -140,6 +151,10 @@ func (m *Mesh) Keep(ctx context.Context, wanted []*format.Statement) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	now, oldest := time.Now(), m.config.WriteVersion()
+	if now.Sub(m.forgotAt) > wireLinger {
+		m.forgotAt = now
+		m.codec.Forget()
+	}
 	for _, peer := range wanted {
 		for _, w := range m.wires[peer.ID] {
 			w.wantedAt = now
@@ -185,7 +200,7 @@ func (m *Mesh) greet(conn net.Conn) (format.NodeID, error) {
 
 // serve is either end of a link.
 func (m *Mesh) serve(ctx context.Context, conn *tlsio.Conn, peer, dialler format.NodeID) {
-	_, spoken := agreed(conn)
+	_, _, spoken := agreed(conn)
 	w := &wire{conn: conn, spoken: spoken, dialler: dialler, wantedAt: time.Now(), queue: make(chan []byte, maxQueuedFrames)}
 	m.add(peer, w)
 	m.config.Connected(peer)
@@ -199,7 +214,7 @@ func (m *Mesh) serve(ctx context.Context, conn *tlsio.Conn, peer, dialler format
 func (m *Mesh) read(conn net.Conn, spoken format.Version, peer format.NodeID) {
 	for r := bufio.NewReader(conn); ; {
 		conn.SetReadDeadline(time.Now().Add(links.WireSilence))
-		message, err := ReadFrame(r, func(d *format.Decoder) links.Message { return links.DecodeMessage(d, spoken) })
+		message, err := ReadFrame(r, func(d *format.Decoder) links.Message { return m.codec.Decode(d, spoken) })
 		if err != nil {
 			break
 		}
@@ -253,14 +268,14 @@ func (m *Mesh) remove(peer format.NodeID, w *wire) bool {
 // Send never blocks.
 func (m *Mesh) Send(e links.Envelope) {
 	var frames [format.Newest + 1][]byte
-	frames[format.Newest] = frameOf(e.Message, format.Newest)
+	frames[format.Newest] = m.frameOf(e.Message, format.Newest)
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	for peer, wires := range m.wires {
 		if e.To == peer || e.To == links.Everyone {
 			w := wires[0]
 			if frames[w.spoken] == nil {
-				frames[w.spoken] = frameOf(e.Message, w.spoken)
+				frames[w.spoken] = m.frameOf(e.Message, w.spoken)
 			}
 			select {
 			case w.queue <- frames[w.spoken]:
@@ -271,6 +286,6 @@ func (m *Mesh) Send(e links.Envelope) {
 	}
 }
 
-func frameOf(m links.Message, spoken format.Version) []byte {
-	return Frame(func(e *format.Encoder) { m.Encode(e, spoken) })
+func (m *Mesh) frameOf(message links.Message, spoken format.Version) []byte {
+	return Frame(func(e *format.Encoder) { m.codec.Encode(e, message, spoken) })
 }

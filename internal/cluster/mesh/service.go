@@ -10,7 +10,6 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-	"sync/atomic"
 	"time"
 
 	"driftlog/internal/format"
@@ -26,8 +25,11 @@ type Service string
 // linkService carries a [links.Message] at a time, both ways.
 const linkService Service = "driftlog"
 
-// Feed is what an owner sends a node that keeps a copy of its lane. Release 0.1 has driftlog-feed, which is something else.
+// Feed is what an owner sends a node that keeps a copy of its lane.
 const Feed Service = "driftlog-copy"
+
+// Bodies is how the nodes that keep copies of one lane pass its segments' bodies to each other.
+const Bodies Service = "driftlog-bodies"
 
 // Vetting is how two nodes find out whether they use one bucket. It is the only service for a peer that has yet to show that.
 const Vetting Service = "driftlog-vetting"
@@ -37,16 +39,32 @@ type Handler func(ctx context.Context, caller format.NodeID, conn net.Conn)
 
 // Call connects to a peer's service.
 func (m *Mesh) Call(ctx context.Context, peer *format.Statement, service Service) (net.Conn, error) {
-	if service != Vetting {
+	return m.call(ctx, peer, service)
+}
+
+// CallCompressing is Call, but both ends compress what they write, if the peer's build can.
+func (m *Mesh) CallCompressing(ctx context.Context, peer *format.Statement, service Service) (net.Conn, error) {
+	return m.call(ctx, peer, service, service+compressedSuffix)
+}
+
+func (m *Mesh) call(ctx context.Context, peer *format.Statement, names ...Service) (net.Conn, error) {
+	if names[0] != Vetting {
 		if err := m.config.MayCall(ctx, peer); err != nil {
 			return nil, err
 		}
 	}
-	conn, err := m.connect(ctx, peer, m.offering(service))
+	conn, err := m.connect(ctx, peer, m.offering(names...))
 	if err != nil {
 		return nil, err
 	}
-	return conn, nil
+	return m.asAgreed(conn), nil
+}
+
+func (m *Mesh) asAgreed(conn *tlsio.Conn) net.Conn {
+	if _, compressed, _ := agreed(conn); compressed {
+		return &compressedConn{Conn: conn, coders: m.coders}
+	}
+	return conn
 }
 
 // IsUnoffered reports whether a call has failed because the peer's build lacks the service.
@@ -65,26 +83,47 @@ func (m *Mesh) offering(services ...Service) *tls.Config {
 	return config
 }
 
+// offeringAll puts the compressed services first, since TLS chooses by the callee's order.
 func (m *Mesh) offeringAll() *tls.Config {
-	return m.offering(append(slices.Collect(maps.Keys(m.config.Services)), linkService)...)
+	var names []Service
+	for service := range m.config.Services {
+		names = append(names, service+compressedSuffix)
+	}
+	return m.offering(append(slices.AppendSeq(names, maps.Keys(m.config.Services)), linkService)...)
 }
 
-func agreed(conn *tlsio.Conn) (Service, format.Version) {
+func agreed(conn *tlsio.Conn) (_ Service, compressed bool, _ format.Version) {
 	name, number, _ := strings.Cut(conn.ConnectionState().NegotiatedProtocol, "/")
 	version, _ := strconv.Atoi(number) // it is one that this node offered
-	return Service(name), format.Version(version)
+	name, compressed = strings.CutSuffix(name, string(compressedSuffix))
+	return Service(name), compressed, format.Version(version)
 }
 
 type countedConn struct {
 	net.Conn
-	moved *atomic.Int64
+	mesh *Mesh
+	// peer and service are known after the handshake.
+	peer    format.NodeID
+	service Service
 }
 
-func (c countedConn) Read(p []byte) (int, error)  { return c.count(c.Conn.Read(p)) }
-func (c countedConn) Write(p []byte) (int, error) { return c.count(c.Conn.Write(p)) }
+func (c *countedConn) name(peer format.NodeID, secured *tlsio.Conn) {
+	c.peer = peer
+	c.service, _, _ = agreed(secured)
+}
 
-func (c countedConn) count(n int, err error) (int, error) {
-	c.moved.Add(int64(n))
+func (c *countedConn) Read(p []byte) (int, error) {
+	n, err := c.Conn.Read(p)
+	c.mesh.moved.Add(int64(n))
+	return n, err
+}
+
+func (c *countedConn) Write(p []byte) (int, error) {
+	n, err := c.Conn.Write(p)
+	c.mesh.moved.Add(int64(n))
+	if wrote := c.mesh.config.Wrote; wrote != nil && c.service != "" {
+		wrote(c.peer, c.service, n)
+	}
 	return n, err
 }
 
@@ -95,18 +134,20 @@ func (m *Mesh) connect(ctx context.Context, peer *format.Statement, config *tls.
 		return nil, err
 	}
 	defer context.AfterFunc(ctx, func() { conn.Close() })() // a frozen peer accepts, and then says nothing
-	secured := tlsio.Client(countedConn{conn, &m.moved}, config)
+	counted := &countedConn{Conn: tlsio.Direct(conn), mesh: m}
+	secured := tlsio.Client(counted, config)
 	// Another process may have the address by now, even this one.
 	if answered, err := m.greet(secured); err != nil || answered != peer.ID {
 		conn.Close()
 		return nil, errors.Join(errors.New("the peer is not at its address"), err)
 	}
+	counted.name(peer.ID, secured)
 	return secured, nil
 }
 
 // answer gives a caller to the service that it named, or else to the mesh.
 func (m *Mesh) answer(ctx context.Context, conn *tlsio.Conn, peer format.NodeID) {
-	service, _ := agreed(conn)
+	service, _, _ := agreed(conn)
 	awaitWord := func() error {
 		conn.SetReadDeadline(time.Now().Add(timing.PeerGone))
 		return errors.Join(conn.AwaitInput(), conn.SetReadDeadline(time.Time{}))
@@ -120,5 +161,5 @@ func (m *Mesh) answer(ctx context.Context, conn *tlsio.Conn, peer format.NodeID)
 		return
 	}
 	defer context.AfterFunc(ctx, func() { conn.Close() })()
-	handler(ctx, peer, conn)
+	handler(ctx, peer, m.asAgreed(conn))
 }

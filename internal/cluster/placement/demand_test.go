@@ -8,14 +8,6 @@ import (
 	"driftlog/internal/format"
 )
 
-func TestTheCeilingGoesByTheNodesAlone(t *testing.T) {
-	for nodes, want := range map[int]int{0: 1, 1: 1, 8: 8, 12: 12, 16: 8, 20: 4, 24: 4, 93: 16, 96: 16, 98: 16, 960: 160} {
-		if got := Ceiling(nodes); got != want {
-			t.Errorf("%d nodes open %d lanes, want %d", nodes, got, want)
-		}
-	}
-}
-
 // sharing is a cluster whose first nodes each own a lane with some load, as the first sees it.
 func sharing(nodes int, loads ...int64) *Snapshot {
 	s := &Snapshot{Settings: Settings{LaneLoad: DefaultLaneLoad}, Self: 1, Ready: true, Alive: nodes, Known: nodes}
@@ -38,8 +30,8 @@ func planFor(p *Planner, s *Snapshot, d time.Duration) (o Orders) {
 }
 
 func TestALargeClusterOpensNoLaneBecauseNodesHaveFailed(t *testing.T) {
-	for _, c := range []struct{ alive, known, lanes int }{{96, 96, 16}, {90, 106, 16}, {96, 106, 16}, {12, 24, 4}} {
-		s := sharing(c.alive, slices.Repeat([]int64{80 << 20}, c.lanes)...)
+	for _, c := range []struct{ alive, known, lanes int }{{96, 96, 16}, {90, 106, 16}, {96, 106, 16}, {12, 24, 8}} {
+		s := sharing(c.alive, slices.Repeat([]int64{85 << 20}, c.lanes)...)
 		s.Known = c.known
 		o := planFor(new(Planner), s, 3*time.Minute)
 		if lanes, takers := s.Layout(o); lanes != c.lanes || len(takers) != c.lanes || !o.Shed.None() {
@@ -67,5 +59,25 @@ func TestALaneThatHasGivenItsPartitionsAwayGetsNoNewOnes(t *testing.T) {
 	s.Lanes[2].Holdings.Moves.Adopted = []format.LaneSlot{{Lane: 0}}
 	if _, takers := s.Layout(Orders{}); !slices.Equal(takers, []format.LaneID{1, 2}) {
 		t.Errorf("new partitions go to %v", takers)
+	}
+}
+
+func TestALargeClusterOpensNoLaneForABacklogAndDoesForALastingRise(t *testing.T) {
+	for percent, patience := range map[int64]time.Duration{110: backlogsEnd, 130: splitAfter} {
+		p, s := new(Planner), sharing(48, slices.Repeat([]int64{percent * rated(usualCores, DefaultLaneLoad) / 100}, 14)...)
+		early, _ := s.Layout(planFor(p, s, patience))
+		if late, _ := s.Layout(planFor(p, s, time.Second)); early != 14 || late <= 14 {
+			t.Errorf("at %d%% of their rating, 14 lanes became %d within %v, and then %d", percent, early, patience, late)
+		}
+	}
+}
+
+func TestAnOwnerThatIsShortOfMemoryMovesNothingToEvenTheLoad(t *testing.T) {
+	for _, short := range []bool{false, true} {
+		s := sharing(2, 40<<20, 5<<20)
+		s.ShortOfMemory = short
+		if o := planFor(new(Planner), s, time.Minute); o.Shed.None() != short {
+			t.Errorf("short of memory: %v, it sheds %+v", short, o.Shed)
+		}
 	}
 }

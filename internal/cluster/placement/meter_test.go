@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"math"
 	"slices"
 	"testing"
 	"time"
@@ -22,9 +23,9 @@ func settle(t *testing.T, lanes [][]int32, loads []int32) (_ [][]int32, moves in
 				segment.Runs = append(segment.Runs, format.Run{Partition: p, Bytes: loads[index]})
 			}
 			meters[i] = NewMeter(holdings, -timing.Backlog)
-			meters[i].Roll(0)
+			meters[i].Roll(0, false)
 			meters[i].Add(segment)
-			meters[i].Roll(time.Second)
+			meters[i].Roll(time.Second, false)
 			load := meters[i].Load()
 			record := &Lane{Claim: format.Claim{Lane: format.LaneID(i), Holdings: holdings}}
 			shares[i] = &share{busy: []*Lane{record}, load: load, steady: true}
@@ -32,7 +33,7 @@ func settle(t *testing.T, lanes [][]int32, loads []int32) (_ [][]int32, moves in
 		var shed Shed
 		var cargo fold.Cargo
 		from := slices.IndexFunc(shares, func(s *share) bool {
-			shed, _ = evenLoad(shares, s)
+			shed, _ = evenLoad(shares, s, false)
 			cargo = meters[s.main()].Choose(shed)
 			return !cargo.Empty()
 		})
@@ -98,5 +99,40 @@ func TestAnEvenClusterAndOneHugePartitionStayPut(t *testing.T) {
 	loads[0] = 100_000_000
 	if lanes, _ := settle(t, dealt(8, 8), loads); !slices.Contains(lanes[0], 0) {
 		t.Error("a partition that fits nowhere has moved")
+	}
+}
+
+// metered is a lane with one partition.
+type metered struct {
+	*Meter
+	now time.Duration
+}
+
+// commit does so at a rate for some time, with an owner that is well, and returns the least and the most load meanwhile.
+func (m *metered) commit(worths float64, d time.Duration) (least, most float64) {
+	least = math.Inf(1)
+	for end := m.now + d; m.now < end; {
+		m.now += MeterInterval
+		m.Add(&format.Segment{Runs: []format.Run{{Bytes: int32(worths * DefaultLaneLoad * MeterInterval.Seconds())}}})
+		m.Roll(m.now, false)
+		load := float64(m.Load()) / DefaultLaneLoad
+		least, most = min(least, load), max(most, load)
+	}
+	return least, most
+}
+
+func TestALoadShowsNeitherAStallNorItsBacklogButDoesShowARiseAndAFall(t *testing.T) {
+	m := &metered{Meter: NewMeter(&format.Holdings{Partitions: make([]format.HeldPartition, 1)}, 0)}
+	m.commit(8, 2*time.Minute)
+	least, _ := m.commit(0, 4*time.Second)
+	if _, most := m.commit(40, time.Second); least < 7.9 || most > 8.1 {
+		t.Errorf("a stall took a load of 8 from %.1f to %.1f", least, most)
+	}
+	m.commit(8, time.Minute)
+	if _, most := m.commit(40, 2*time.Second); most < 30 {
+		t.Errorf("2 s after it rose to 40, it was %.1f", most)
+	}
+	if least, _ := m.commit(0, 20*time.Second); least > 1 {
+		t.Errorf("20 s after it had gone, it was %.1f", least)
 	}
 }

@@ -1,10 +1,12 @@
 // Package placement decides how many lanes are busy, which nodes own them, and which partitions they hold. It is pure.
 //
 // Every node plans from the same statements, and carries out only its own part, so none plans for the others.
-// All of it goes by load. How late a lane's appends are is no input: a lane that is late is better not disturbed.
+// All of it goes by demand. A lane that is late is better not disturbed, so strain, a backlog and a node's stop move no partition.
 //
 //	placement.go   a [Snapshot] goes in, and [Orders] come out
-//	demand.go      how many lanes are busy: they split, and retire
+//	sizing.go      how many lanes a load gets, and how large a bill
+//	demand.go      lanes split and retire, until they are so many
+//	capacity.go    how much one owner takes before its lane splits
 //	balance.go     each is on a node of its own, and they are about as busy
 //	hosts.go       who takes a lane that has no owner, or is about to be filled
 //	meter.go       an owner measures its partitions, and picks those that move
@@ -22,7 +24,7 @@ import (
 type Settings struct {
 	// LaneLoad is how much of what a [Meter] counts is worth a lane.
 	LaneLoad int64
-	// FirstLanes, if set, is the most that a new cluster begins with.
+	// FirstLanes, if set, is how many a new cluster begins with, if it has a node for each.
 	FirstLanes int
 	// RetireAfter, if set, is how long a peak keeps its lanes. The simulator and the fault run cannot wait for minutes.
 	RetireAfter time.Duration
@@ -43,10 +45,18 @@ type Snapshot struct {
 	Self format.NodeID
 	// Ready says that this node is in touch with the store and its peers.
 	Ready bool
+	// ShortOfMemory and Taxed are of this node. See [Capacity.Taxed].
+	ShortOfMemory, Taxed bool
+	// Flooded says that this node and most other owners are behind.
+	Flooded bool
 	// Nodes are those that can take a lane, by id.
 	Nodes []Node
-	// Alive also counts those that are starting or unfit, and Known those that have been lost lately too.
+	// Alive also counts those that are starting or unfit, and Known those that have stopped or been lost lately too.
 	Alive, Known int
+	// Carries is the least that any of them states. See [Carries]. A node of an earlier release states 0.
+	Carries int64
+	// Cores is the median of those that state theirs, or 0.
+	Cores float64
 	// Lanes are all that the catalog has, by id.
 	Lanes []Lane
 }
@@ -66,6 +76,8 @@ type Lane struct {
 	Owner format.NodeID
 	// Held says that its owner is beyond suspicion, and Mine that this node is.
 	Held, Mine bool
+	// InArrears is as in [Pace], for a lane of this node's.
+	InArrears bool
 }
 
 // stays reports whether a lane has an owner that is keeping it.
@@ -122,7 +134,12 @@ type Planner struct {
 	// bare says that the cluster had no partitions at the last plan.
 	bare bool
 	// These are the troubles that must last before anything is done about them.
-	short, laneless, crowded, uneven Lasting
+	short, spare, calm, laneless, crowded, uneven, overfull, unspared, uneasy, ready Lasting
+	// The load counts as rising until risingUntil. level is its peak as of then, or its recent one if that is less.
+	level       int64
+	risingUntil time.Duration
+	// merging says that surplus lanes are to retire, down to the last.
+	merging bool
 	// movingUntil is until when the cluster counts as being in the middle of spreading its work.
 	movingUntil time.Duration
 }
@@ -152,6 +169,9 @@ type plan struct {
 func (planner *Planner) Plan(s *Snapshot) Orders {
 	p := &plan{Planner: planner, Snapshot: s}
 	shares := slices.DeleteFunc(s.shares(), func(s *share) bool { return !s.Settled })
+	if slices.ContainsFunc(s.Lanes, func(l Lane) bool { return l.moves() }) {
+		p.movingUntil = s.Now + afterMove
+	}
 	own := &share{}
 	if i := slices.IndexFunc(shares, func(other *share) bool { return other.ID == s.Self }); i >= 0 {
 		own = shares[i]
@@ -161,7 +181,7 @@ func (planner *Planner) Plan(s *Snapshot) Orders {
 		p.shedFrom(own.busy[len(own.busy)-1], shedTo(own.main(), everything, 0))
 	}
 	if s.followsLoad() {
-		p.followLoad(shares)
+		p.followLoad(shares, own)
 		shares = slices.DeleteFunc(shares, func(s *share) bool { return len(s.busy) == 0 || slices.Contains(p.retiring, s.main()) })
 	} else {
 		p.Open = p.laneless.Has(own.Node != nil && own.lanes() == 0 && len(s.Lanes) > 0 && len(s.Lanes) < len(shares), s.Now, openAfter)

@@ -14,7 +14,7 @@ import (
 // A quiet cluster hardly uses the store for this: it must cost a few dollars a month. A node
 // that loses a node goes on alert: it writes its heartbeat often, reads those of the nodes
 // that it cannot reach, and pulses on its lanes. The node that it lost, if alive, has lost it
-// too and does the same, and each one's heartbeats keep the other alert.
+// too and does the same, and each one's heartbeats keep the other alert. alert.go says which nodes of a large cluster take part.
 //
 // That leaves a node that the owner does not know to expect: a new one, or one that was paused
 // for long. It knocks, by rewriting one object that every node reads once a second, and gives
@@ -64,27 +64,32 @@ func (t *Table) ReadHeartbeat(h format.Heartbeat) (news bool) {
 		n.seen = t.now
 	}
 	if n.beats > 0 {
-		t.raiseAlert()
+		t.showedLife(n)
 	}
 	if t.now-n.beatAt >= beatLife.At(t.latency) {
 		// Life is proved afresh, or one put that lands late would bring back a node long dead.
 		n.beats = 0
 	}
+	if n.beats == 0 || n.Condition != format.Ready {
+		n.readyAt = t.now
+	}
 	n.beat, n.beatAt, n.serving = h.Beat, t.now, h.Serving
 	if heardUs && !slices.Contains(n.Hears, t.self) {
 		// It has noticed losing us, so it outlived the link, and more beats would prove no more.
 		n.beats = beatsToProveLife
-		t.raiseAlert()
+		t.showedLife(n)
 	}
 	n.beats++
 	t.changed = true
 	return news
 }
 
-// Knocked says that some node has knocked.
+// Knocked says that some node has knocked. A few are enough to find out which.
 func (t *Table) Knocked() {
-	t.raiseAlert()
-	t.stirredAt, t.changed = t.now, true
+	if t.expectWatchers(); t.small() || t.first {
+		t.seekAll()
+	}
+	t.changed = true
 }
 
 // KnockLanded says that the knock which was due is in the store.
@@ -98,22 +103,12 @@ func (t *Table) KnockLanded() {
 func (t *Table) Watch(owners []*Node) {
 	for _, n := range owners {
 		if t.raiseAlert(); n != nil {
-			n.watchedAt = t.now
+			t.seek(n)
 		}
 	}
 	if t.knock.wanted = slices.ContainsFunc(owners, func(n *Node) bool { return n == nil || !n.met }); !t.knock.wanted {
 		t.knock = knock{}
 	}
-}
-
-// Alert reports whether the cluster may be split.
-func (t *Table) Alert() bool { return t.now < t.alertUntil }
-
-// Sought reports whether an unreachable node's heartbeat is worth reading on alert. One that has shown no sign for an alert's
-// length is left to the listing. Where some node is always failing, every alert would otherwise be spent on all the dead.
-func (t *Table) Sought(s *format.Statement) bool {
-	n := t.nodes[s.ID]
-	return s.Condition != format.Leaving && t.now-max(n.seen, n.watchedAt, t.stirredAt) < AlertPeriod.At(t.latency)
 }
 
 // KnockDue reports whether one is to be written.
@@ -124,21 +119,8 @@ func (t *Table) loseTouch() {
 	for _, n := range t.nodes {
 		n.met = false
 	}
-	t.knock, t.stirredAt = knock{}, t.now
-	t.raiseAlert()
-}
-
-func (t *Table) raiseAlert() { t.alertUntil = t.now + AlertPeriod.At(t.latency) }
-
-// lost goes on alert, unless this is one node of many and others will see to it. A node that
-// is cut off alone watches only its neighbours' lanes ([Table.Lonely]), and yields on their
-// heartbeats. Hundreds of nodes on alert for every crash would be a storm of requests.
-func (t *Table) lost(n *Node, reached map[format.NodeID]bool) {
-	n.adjacent = slices.Contains(n.Hears, t.self)
-	hasCompany := slices.ContainsFunc(n.Hears, func(id format.NodeID) bool { return t.nodes[id] != nil && !reached[id] })
-	if n.adjacent || hasCompany || len(t.nodes) <= fewNodes {
-		t.raiseAlert()
-	}
+	t.knock = knock{}
+	t.seekAll()
 }
 
 // beating reports whether a node is alive beyond our reach.
@@ -159,11 +141,15 @@ func (t *Table) Beating(unreachable []*format.Statement) (alive []*format.Statem
 // MayBeInCompany reports whether a node is beyond our reach together with a neighbour of its, and has either
 // proved its life or not yet had the time.
 func (t *Table) MayBeInCompany(n *Node) bool {
-	accompanies := func(id format.NodeID) bool {
-		peer := t.nodes[id]
-		return peer != nil && !peer.Reachable && slices.Contains(peer.Hears, n.ID)
+	since := n.Since
+	if t.stirredAt > t.wholeAt { // it may be sought only since the split was stated
+		since = max(since, t.wholeAt)
 	}
-	return !n.Reachable && slices.ContainsFunc(n.Hears, accompanies) && (t.beating(n) || t.now-n.Since < proofWait.At(t.latency))
+	return !n.Reachable && t.inCompany(n) && (t.beating(n) || t.now-since < proofWait.At(t.latency))
+}
+
+func (t *Table) inCompany(n *Node) bool {
+	return slices.ContainsFunc(n.Hears, func(id format.NodeID) bool { return t.outOfReach(id) && slices.Contains(t.nodes[id].Hears, n.ID) })
 }
 
 // ExpectsUs reports whether a lane's owner, if it lives, knows that it may be watched.
@@ -176,12 +162,11 @@ func (t *Table) ExpectsUs(owner *Node) bool {
 
 // Replaced reports whether another process now has a node's address.
 func (t *Table) Replaced(old *Node) bool {
-	for _, n := range t.nodes {
-		if n.Reachable && n != old && n.Broker == old.Broker {
-			return true
-		}
+	first, found := slices.BinarySearch(t.brokers, old.Broker)
+	if old.Reachable {
+		return first+1 < len(t.brokers) && t.brokers[first+1] == old.Broker
 	}
-	return false
+	return found
 }
 
 // Outranked reports whether this node is cut off from all others while one of them is better

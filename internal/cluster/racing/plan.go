@@ -15,7 +15,8 @@ const (
 	// A joining node has at most maxTries races under way. It goes on without a peer that has failed it maxFailures times.
 	maxTries, maxFailures = 3, 2
 	// One race can miss a store that is open to a second put only for an instant, so the first pass lasts for just firstPassLife.
-	// Each further one lasts twice as long, up to passLife, since a store or its gateways can be changed under a running cluster.
+	// A later one lasts longer by the node's age, and so about twice as long as the last, whoever that was with.
+	// None lasts over passLife, since a store or its gateways can be changed under a running cluster.
 	firstPassLife, passLife = store.RetryLater, 10 * time.Minute
 )
 
@@ -25,14 +26,13 @@ type record struct {
 	passed  bool
 	// The last pass lasts for life from passedAt.
 	passedAt, life time.Duration
-	// failures counts the races in a row that the peer did not finish. cannotRace says that it is of an older build.
-	failures   int
-	cannotRace bool
+	// failures counts the races in a row that the peer did not finish.
+	failures int
 	// After a race without a verdict, the next waits for backoff, which doubles.
 	retryAt, backoff time.Duration
 }
 
-func (r *record) excused() bool { return r.cannotRace || r.failures >= maxFailures }
+func (r *record) excused() bool { return r.failures >= maxFailures }
 
 // A plan decides whom a node races, and when it may take work. It has no clock and does no I/O.
 type plan struct {
@@ -131,15 +131,19 @@ func (p *plan) due(now time.Duration, id format.NodeID) bool {
 
 // maintain is for a node that has been admitted. It races the living node before it on the ring of ids, which joins up what
 // started apart, and takes in the peers that could not race before. A node that has no such peer races itself.
-func (p *plan) maintain(now time.Duration, v *routing.View) (rival *format.Statement) {
+// A race takes dozens of puts, so while the store rations them, any pass lasts as long as a pass can.
+func (p *plan) maintain(now time.Duration, v *routing.View, rationed bool) (rival *format.Statement) {
 	self := v.Self.ID
 	rival = v.Self
 	for _, peer := range slices.Concat(v.Nodes, v.Beating) {
 		busy := peer.Condition == format.Starting || peer.Condition == format.Storeless || peer.Condition == format.Leaving
 		// The differences wrap around, as the ring does.
-		if !busy && !p.of(peer.ID).cannotRace && peer.ID-self > rival.ID-self {
+		if !busy && peer.ID-self > rival.ID-self {
 			rival = peer
 		}
+	}
+	if r := p.of(rival.ID); rationed && r.passed && now-r.passedAt < passLife {
+		return nil
 	}
 	if !p.due(now, rival.ID) || rival.ID == self && now < firstPassLife {
 		return nil

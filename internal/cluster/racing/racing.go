@@ -37,15 +37,15 @@ const (
 	joiningHaste = 5
 )
 
-var errCannotRace = errors.New("its build cannot race")
-
 // Config is what a Racer needs from its node.
 type Config struct {
 	Bucket  store.Bucket
 	Client  store.Client
 	Latency func() time.Duration
-	View    func() *routing.View
-	Call    func(context.Context, *format.Statement, mesh.Service) (net.Conn, error)
+	// Rationed is that of [store.Health]. It may be nil.
+	Rationed func() bool
+	View     func() *routing.View
+	Call     func(context.Context, *format.Statement, mesh.Service) (net.Conn, error)
 	// EndpointKey is where a node with the same endpoint records that the store has failed its start.
 	EndpointKey string
 	// Founding says that the cluster has no lanes yet.
@@ -55,7 +55,9 @@ type Config struct {
 	// Admit is called once, when the node may take work. Condemn is called for a race that the store has failed.
 	Admit   func()
 	Condemn func(*race.Unsafe)
-	Logger  *slog.Logger
+	// Outdated hears of a peer whose build cannot race. It may be nil.
+	Outdated func(*format.Statement)
+	Logger   *slog.Logger
 }
 
 // A Racer runs one node's races.
@@ -102,13 +104,14 @@ func (r *Racer) Run(ctx context.Context) {
 
 func (r *Racer) step(admitted bool) (rival *format.Statement, admit bool) {
 	v, latency := r.config.View(), r.config.Latency()
+	rationed := r.config.Rationed != nil && r.config.Rationed()
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	switch now := time.Since(r.began); {
 	case r.condemned:
 	case admitted:
 		r.plan.forget(v)
-		rival = r.plan.maintain(now, v)
+		rival = r.plan.maintain(now, v, rationed)
 	default:
 		rival, admit = r.plan.join(now, latency, v)
 	}
@@ -139,7 +142,10 @@ func (r *Racer) challenge(ctx context.Context, rival *format.Statement) (keys []
 		return race.Challenge(ctx, r.config.Bucket, race.Over(conn))
 	}
 	if mesh.IsUnoffered(err) {
-		return nil, errCannotRace
+		if r.config.Outdated != nil {
+			r.config.Outdated(rival)
+		}
+		return nil, err
 	}
 	r.throughStore.Add(1)
 	defer r.throughStore.Add(-1)
@@ -169,7 +175,7 @@ func (r *Racer) takeInvitations(ctx context.Context) {
 			continue
 		}
 		last = time.Now()
-		if line, from := race.Invited(ctx, store.Impatient(r.config.Client), r.config.View().Self.ID, taken); line != nil {
+		if line, from := race.Invited(ctx, store.Routinely(r.config.Client), r.config.View().Self.ID, taken); line != nil {
 			taken = line
 			r.begin(from)
 			r.run(ctx, from, func(ctx context.Context) ([]string, error) {
@@ -184,7 +190,7 @@ func (r *Racer) takeInvitations(ctx context.Context) {
 // The record alone stops no running node, since the one that failed may have had a proxy of its own.
 func (r *Racer) watchEndpoint(ctx context.Context) {
 	for sleep.For(ctx, store.RetryLater) {
-		if errors.As(race.Recorded(ctx, store.Impatient(r.config.Client), store.Live, r.config.EndpointKey), new(*race.Unsafe)) {
+		if errors.As(race.Recorded(ctx, store.Routinely(r.config.Client), store.Live, r.config.EndpointKey), new(*race.Unsafe)) {
 			self := r.config.View().Self.ID
 			r.begin(self)
 			r.run(ctx, self, func(ctx context.Context) ([]string, error) { return race.Alone(ctx, r.config.Bucket) })
@@ -228,13 +234,11 @@ func (r *Racer) finish(peer format.NodeID, err error, failed bool) (excused bool
 	switch record.running--; {
 	case err == nil:
 		record.passed, record.passedAt, record.failures = true, now, 0
-		record.life = min(max(2*record.life, firstPassLife), passLife)
+		record.life = min(firstPassLife+now, passLife)
 		r.hasPassed.Store(true)
 	case failed:
 		r.condemned = true
 	case errors.Is(err, race.ErrInconclusive): // this node's own puts have failed
-	case errors.Is(err, errCannotRace):
-		record.cannotRace = true
 	case errors.Is(err, race.ErrUnanswered):
 		record.failures = maxFailures
 	default:

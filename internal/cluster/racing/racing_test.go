@@ -73,6 +73,7 @@ type testCluster struct {
 	locks    [2]sync.Map
 	founding bool
 	calls    atomic.Int64
+	rationed atomic.Bool
 	mu       sync.Mutex
 	nodes    []*testNode
 }
@@ -97,6 +98,7 @@ func (c *testCluster) start(gatewayNumber int, n *testNode) *testNode {
 		Bucket: n.gateway, Client: driver.NewDriver(cmp.Or[store.Bucket](n.client, c.bucket), driver.DriverOptions{}), Founding: c.founding, Logger: slog.New(slog.DiscardHandler),
 		EndpointKey: format.UnsafeEndpointKey(n.endpoint),
 		Latency:     func() time.Duration { return latency },
+		Rationed:    c.rationed.Load,
 		MayWrite:    func(context.Context) error { return nil },
 		View:        func() *routing.View { return c.viewOf(n) },
 		Call: func(_ context.Context, peer *format.Statement, _ mesh.Service) (net.Conn, error) {
@@ -322,4 +324,21 @@ func TestAStoreThatTurnsUnsafeJustAfterAFirstPassIsCondemnedWithinAMinute(t *tes
 			c.want(time.Minute, nodes, nodes)
 		})
 	}
+}
+
+func TestWhileTheStoreRationsPutsAPassLastsLongerButNotForEver(t *testing.T) {
+	inCluster(t, func(t *testing.T, c *testCluster) {
+		lockless := new(atomic.Bool)
+		for i := range 2 {
+			c.start(0, &testNode{gateway: gateway{lockless: lockless}})
+			c.want(5*time.Second, i+1, 0)
+		}
+		c.rationed.Store(true)
+		calls := c.calls.Load()
+		if c.want(passLife/2, 2, 0); c.calls.Load() > calls {
+			t.Errorf("there were %d more races", c.calls.Load()-calls)
+		}
+		lockless.Store(true)
+		c.want(passLife/2+time.Minute, 2, 2)
+	})
 }

@@ -67,6 +67,8 @@ type Ownership struct {
 
 	// spoilt asks for the lane to be handed over, because only a new epoch will open its shards afresh.
 	spoilt atomic.Bool
+	// behind is the last view's, for the meter.
+	behind atomic.Bool
 	// raiseDue asks for new leader epochs, and raiseFrom is the earliest time for that.
 	raiseDue  atomic.Bool
 	raiseFrom atomic.Int64
@@ -79,7 +81,7 @@ type Ownership struct {
 	shards uint64
 	// Only Obey touches these.
 	pulsing, refusing bool
-	standby           format.NodeID
+	followers         []format.NodeID
 	obeyed            *routing.View
 	// cargo is what is still to be sent. Only Send's task touches these.
 	cargo fold.Cargo
@@ -93,6 +95,7 @@ type Ownership struct {
 func (ts *Ownerships) Begin(id format.LaneID, l OwnedLane, holdings *format.Holdings) *Ownership {
 	t := &Ownership{shared: ts, id: id, lane: l}
 	t.hold(holdings, true)
+	ts.Update(func(c *cluster.Core) { t.meter.Inherit(c.Inheritance(id)) })
 	return t
 }
 
@@ -101,19 +104,22 @@ func (ts *Ownerships) TakeRelease(head []byte) { ts.sent.Store(&head) }
 
 // Obey does what the view asks of the lane, but for moves. It does not wait.
 func (t *Ownership) Obey(v *routing.View) {
-	if v.Alert != t.pulsing {
-		t.pulsing = v.Alert
+	if v.Pulse != t.pulsing {
+		t.pulsing = v.Pulse
 		t.lane.Pulse(t.pulsing)
 	}
+	t.behind.Store(v.Fitness.Behind)
 	role := v.Lane(t.id).Role
 	if v.Fitness.Refusing != t.refusing {
 		t.refusing = v.Fitness.Refusing
 		t.lane.Refuse(t.refusing)
 	}
-	if role.Standby != t.standby {
-		t.standby = role.Standby
-		t.greetStandby()
+	for id := range role.Followers {
+		if !slices.Contains(t.followers, id) {
+			t.greetFollower(id != role.Inherited || t.obeyed != nil)
+		}
 	}
+	t.followers = slices.AppendSeq(t.followers[:0], role.Followers)
 	if now := t.shared.Now(); t.obeyed != nil && sendsClientsOn(v, t.obeyed, t.id) {
 		t.raiseDue.Store(true)
 		t.aliasedUntil = now + timing.AliasLife
@@ -167,12 +173,13 @@ func (t *Ownership) raiseIfDue() {
 	}
 }
 
-func (t *Ownership) greetStandby() {
+// greetFollower spares a new owner its first checkpoint if it can. That has all producers, and would compete with the clients' backlog.
+func (t *Ownership) greetFollower(hasToLoad bool) {
 	// A standby that has been away learns only from an offer that it is behind, and a quiet lane makes none.
 	if head := t.head.Load(); head != nil {
 		t.shared.Offer(t.id, *head)
 	}
-	if t.standby != 0 {
+	if hasToLoad {
 		t.lane.CheckpointSoon()
 	}
 }
@@ -183,8 +190,11 @@ func (t *Ownership) Measure() {
 	// Under the lock, so that a load is never stated for holdings that have replaced its own.
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	t.meter.Roll(t.shared.Now())
-	t.shared.Update(func(c *cluster.Core) { c.Measured(t.id, t.meter.Load(), t.meter.Steady()) })
+	t.meter.Roll(t.shared.Now(), t.behind.Load())
+	t.shared.Update(func(c *cluster.Core) {
+		c.Measured(t.id, t.meter.Load(), t.meter.Steady())
+		c.SetPace(t.id, t.meter.Pace())
+	})
 }
 
 // Send takes the source's next step in a move, if one is due: a release, or once that is adopted,

@@ -56,6 +56,20 @@ func viewWith(role routing.Role) *routing.View {
 	return view
 }
 
+func TestFollowersThatCameWithTheLaneOrChangePlacesGetNoCheckpoint(t *testing.T) {
+	l := &stubLane{}
+	ownership := newOwnerships().Begin(0, l, &format.Holdings{})
+	for _, step := range []struct {
+		standby, second format.NodeID
+		want            int
+	}{{2, 0, 0}, {3, 2, 1}, {2, 3, 1}, {3, 0, 1}, {3, 2, 2}} {
+		ownership.Obey(viewWith(routing.Role{Action: routing.Keep, Standby: step.standby, Second: step.second, Inherited: 2}))
+		if l.checkpoints != step.want {
+			t.Fatalf("%d checkpoints at %+v", l.checkpoints, step)
+		}
+	}
+}
+
 func TestANewStandbyGetsTheNewestHeaderAndACheckpoint(t *testing.T) {
 	ownerships, l := newOwnerships(), &stubLane{}
 	ownership := ownerships.Begin(0, l, &format.Holdings{})

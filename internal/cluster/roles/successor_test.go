@@ -3,6 +3,7 @@ package roles
 import (
 	"context"
 	"errors"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -117,6 +118,56 @@ type spiedOn struct {
 func (s spiedOn) Start(ctx context.Context, r store.Request) store.Pending {
 	s.spy(r)
 	return s.Client.Start(ctx, r)
+}
+
+func TestAFollowerThatOutlastsATakeoverLoadsNothing(t *testing.T) {
+	ctx, client, nonce := t.Context(), driver.NewDriver(driver.NewMemory(), driver.DriverOptions{}), format.NewNonce()
+	_, err := fold.NewFollower(client, 0).TakeOver(ctx, 1, format.NewNonce())
+	looks := 0
+	second := NewSuccessor(spiedOn{client, func(r store.Request) {
+		if strings.HasPrefix(r.Key, format.CheckpointsPrefix(0)) {
+			looks++
+		}
+	}}, 0, 3, func() time.Duration { return 0 }, format.NewNonce)
+	follow := func(epoch format.Epoch) {
+		for err == nil && second.warm() != epoch {
+			_, err = second.Step(ctx, routing.Role{Action: routing.Follow, Epoch: epoch}, 0)
+		}
+	}
+	follow(0)
+	owned, failure := fold.NewFollower(client, 0).TakeOver(ctx, 2, nonce)
+	if err != nil || failure != nil {
+		t.Fatal(err, failure)
+	}
+	looks, err = 0, second.Offer((&format.Segment{At: owned.Next, Nonce: nonce}).Head())
+	if follow(1); err != nil || looks > 0 {
+		t.Errorf("it looked for a checkpoint %d times: %v", looks, err)
+	}
+}
+
+func TestATakeoverSaysWhereItsTimeWent(t *testing.T) {
+	ctx, client, nonce := t.Context(), driver.NewDriver(driver.NewMemory(), driver.DriverOptions{}), format.NewNonce()
+	owned, err := fold.NewFollower(client, 0).TakeOver(ctx, 1, nonce)
+	if err != nil {
+		t.Fatal(err)
+	}
+	now, costs := time.Second, map[string]time.Duration{}
+	successor := NewSuccessor(spiedOn{client, func(r store.Request) {
+		now += costs[r.Key]
+		delete(costs, r.Key)
+	}}, 0, 2, func() time.Duration { return now }, format.NewNonce)
+	for err == nil && successor.warm() == format.NoEpoch {
+		_, err = successor.Step(ctx, routing.Role{Action: routing.Follow}, 0)
+	}
+	if err := errors.Join(err, successor.Offer((&format.Segment{At: owned.Next, Nonce: nonce}).Head())); err != nil {
+		t.Fatal(err)
+	}
+	now += 250
+	costs = map[string]time.Duration{format.SlotKey(0, format.Position{Slot: 1}): 90, format.CheckpointsPrefix(0): 80, format.OpenKey(0, 1): 50}
+	won, err := successor.Step(ctx, routing.Role{Action: routing.Take, Lost: true}, 0)
+	if want := (Timeline{Warm: true, Suspect: 250, Seal: 90, Check: 80, Open: 50}); won == nil || successor.Took() != want {
+		t.Errorf("it took %+v: %v", successor.Took(), err)
+	}
 }
 
 func TestAWatcherLooksForLossesWhileItWaitsAndNotAfterwards(t *testing.T) {

@@ -29,15 +29,41 @@ func Found(ctx context.Context, client store.Client, mark format.Mark) (format.C
 		return format.Cluster{}, record.Err
 	}
 	theirs, err := store.Decode(record, format.DecodeCluster)
-	if err == nil && theirs.Mark() != "" && theirs.Mark() != mark {
+	if err == nil && theirs.Mark() != "" && theirs.Mark() != mark.Digits() {
 		return format.Cluster{}, errors.New("another cluster has begun in the bucket while this node started: start it again")
 	}
 	return theirs, format.InObject(format.ClusterKey, err)
 }
 
 // ReadMark returns the mark of the bucket's cluster, and reports whether there is a cluster. The client must have no mark yet.
-// It asks three witnesses in turn, so that a cluster that has begun does not depend on [format.MarkKey].
+// A recovery has the last word, since an object that is copied late may put the lost cluster's record back.
 func ReadMark(ctx context.Context, client store.Client) (mark format.Mark, used bool, err error) {
+	recoveries := client.Start(ctx, recoveriesRequest)
+	mark, used, err = readFoundersMark(ctx, client)
+	if recovery, failure := recoveryIn(ctx, client, recoveries.Wait()); failure != nil || recovery.Mark != "" {
+		return recovery.Mark, failure == nil, failure
+	}
+	return mark, used, err
+}
+
+var recoveriesRequest = store.Request{Op: store.List, Class: store.Flush, Key: format.RecoveriesPrefix, Limit: 1}
+
+// LastRecovery returns the zero value for a bucket that has never been recovered.
+func LastRecovery(ctx context.Context, client store.Client) (format.Recovery, error) {
+	return recoveryIn(ctx, client, store.Do(ctx, client, recoveriesRequest))
+}
+
+func recoveryIn(ctx context.Context, client store.Client, listed store.Result) (format.Recovery, error) {
+	newest, err := store.FirstWanted(ctx, client, recoveriesRequest, listed, format.IsRecoveryKey)
+	if newest == nil {
+		return format.Recovery{}, err
+	}
+	recovery, err := store.Decode(store.Do(ctx, client, getRequest(newest.Key)), format.DecodeRecovery)
+	return recovery, format.InObject(newest.Key, err)
+}
+
+// readFoundersMark asks three witnesses in turn, so that a cluster that has begun does not depend on [format.MarkKey].
+func readFoundersMark(ctx context.Context, client store.Client) (mark format.Mark, used bool, err error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	listing := client.Start(ctx, store.Request{Op: store.List, Class: store.Flush, Key: format.CatalogPrefix + "0", Limit: 2})

@@ -8,6 +8,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"errors"
 	"log/slog"
 	"slices"
 	"sync/atomic"
@@ -30,6 +31,8 @@ const (
 	// A heartbeat that is older than staleAfter by the store's clock is not read, and one older
 	// than deleteAfter is deleted. A node that was only paused writes its own again.
 	staleAfter, deleteAfter = 25 * time.Second, 2 * time.Minute
+	// That of a node on alert is younger than alertAge. The nodes of a large cluster do not all read each last one of the dead.
+	alertAge = 3 * store.DateGrain
 	// maxHeartbeatsRead bounds one round of reads.
 	maxHeartbeatsRead = 64
 	// maxNodesListed is ten times the largest cluster that has been tried.
@@ -55,7 +58,9 @@ type Roster struct {
 	Heeds func(format.Heartbeat) bool
 	// Serving reports whether some client has reached the node lately.
 	Serving func() bool
-	Logger  *slog.Logger
+	// LimitsKeys is that of [store.Health]. It may be nil.
+	LimitsKeys func() bool
+	Logger     *slog.Logger
 	// Report returns what runs the rounds of a chore, and reports their failures. It may be nil.
 	Report func(chore string) func(round func() error) error
 
@@ -110,7 +115,11 @@ func (r *Roster) reported(chore string, round func(context.Context) error) func(
 func (r *Roster) beat(ctx context.Context) {
 	r.beats++
 	heartbeat := format.Heartbeat{Statement: r.View().Self, Beat: r.beats, Serving: r.Serving(), Build: r.Build}
-	_ = put(ctx, r.Client, format.HeartbeatKey(heartbeat.Statement.ID), heartbeat.Encode())
+	// On alert the next beat is due soon. If the store takes only some, each is to have the latest news. Join needs the first to land.
+	store.Do(ctx, r.Client, store.Request{
+		Op: store.Put, Class: store.Flush, Key: format.HeartbeatKey(heartbeat.Statement.ID), Body: [][]byte{heartbeat.Encode()},
+		Perishable: r.beats > 1 && r.View().Alert,
+	})
 }
 
 func put(ctx context.Context, client store.Client, key string, object []byte) error {
@@ -122,27 +131,38 @@ func Knock(ctx context.Context, client store.Client) error {
 	return put(ctx, client, format.KnockKey, format.EncodeKnock(format.NewNonce()))
 }
 
+// KeysAreLimited reports whether the store is known to take only so many writes to one key.
+func (r *Roster) KeysAreLimited() bool {
+	return r.LimitsKeys != nil && r.LimitsKeys()
+}
+
 // list finds the nodes that this node has not heard of, and the long dead.
 func (r *Roster) list(ctx context.Context) error {
 	listing, err := listHeartbeats(ctx, r.Client)
 	if err != nil {
 		return err
 	}
-	var strangers []format.NodeID
+	var strangers, lost []format.NodeID
 	var dead []string
-	view := r.View()
+	view, known := r.View(), map[format.NodeID]bool{}
+	for _, m := range view.Unreachable {
+		known[m.ID] = true
+	}
 	now := listedAt(listing, view.Self.ID, r.Client.Time())
 	for _, object := range listing {
 		id, _ := format.ParseHeartbeatKey(object.Key)
+		_, reachable := slices.BinarySearchFunc(view.Nodes, id, format.CompareID)
 		switch age := now.Sub(object.Modified); {
-		case slices.ContainsFunc(view.Nodes, func(m *format.Statement) bool { return m.ID == id }):
+		case reachable:
 		case age > deleteAfter:
 			dead = append(dead, object.Key, format.TrialKey(id))
-		case age < staleAfter:
+		case age < staleAfter && !known[id]:
 			strangers = append(strangers, id)
+		case age < alertAge || age < staleAfter && len(view.Nodes)+len(known) <= presence.SmallCluster:
+			lost = append(lost, id)
 		}
 	}
-	err = r.readHeartbeats(ctx, strangers)
+	err = r.readHeartbeats(ctx, slices.Concat(firstToMeet(strangers, view), lost), false)
 	r.Update(Observer.Listed)
 	r.dead.Store(&dead)
 	return err
@@ -153,6 +173,19 @@ func listHeartbeats(ctx context.Context, client store.Client) ([]store.Object, e
 		_, stray := format.ParseHeartbeatKey(key)
 		return stray == nil
 	})
+}
+
+// firstToMeet picks among many strangers, since one that answers tells of the rest. Each node begins
+// with those that it would keep links to, or all that start together would call the same few.
+func firstToMeet(strangers []format.NodeID, v *routing.View) []format.NodeID {
+	const plenty = 2 * presence.StrangersDialled
+	count := maxHeartbeatsRead
+	if len(strangers) <= plenty {
+		return strangers
+	} else if len(strangers) > count && !v.Joined {
+		count = plenty
+	}
+	return presence.Prefer(strangers, func(id format.NodeID) format.NodeID { return id }, v.Self.ID, count, 0)
 }
 
 // listedAt is the time by the clock that has dated the heartbeats. An answer's date may be a proxy's, or in doubt,
@@ -169,23 +202,42 @@ func listedAt(heartbeats []store.Object, self format.NodeID, date time.Time) tim
 // clearDead is a task of its own because its class may wait for long when the store throttles.
 func (r *Roster) clearDead(ctx context.Context) (err error) {
 	if dead := r.dead.Swap(nil); dead != nil && len(*dead) > 0 {
-		_, err = store.DeleteAll(ctx, r.Client, *dead)
+		_, err = store.DeleteAll(ctx, r.Client, append(*dead, r.oldTrials(ctx)...))
 	}
 	return err
 }
 
-func (r *Roster) readUnreachable(ctx context.Context) error {
-	return r.readHeartbeats(ctx, r.View().Sought)
+// oldTrials finds those that have keys of their own, which no heartbeat leads to. If it fails, they wait for the next death.
+func (r *Roster) oldTrials(ctx context.Context) (keys []string) {
+	if !r.KeysAreLimited() {
+		return nil
+	}
+	list := store.Request{Op: store.List, Class: store.Collect, Key: format.TrialsPrefix, Limit: store.MaxListKeys, Impatient: true}
+	trials, _ := store.Do(ctx, r.Client, list).Listing()
+	for _, trial := range trials {
+		if r.Client.Time().Sub(trial.Modified) > deleteAfter {
+			keys = append(keys, trial.Key)
+		}
+	}
+	return keys
 }
 
-// readHeartbeats goes on without those that the store will not serve.
-func (r *Roster) readHeartbeats(ctx context.Context, ids []format.NodeID) (failure error) {
+func (r *Roster) readUnreachable(ctx context.Context) error {
+	return r.readHeartbeats(ctx, r.View().Sought, true)
+}
+
+// readHeartbeats goes on without those that the store will not serve. If they will soon be read again it does so
+// at the first 503, or one that is unlucky would hold up the rest until their nodes seemed dead.
+func (r *Roster) readHeartbeats(ctx context.Context, ids []format.NodeID, soonAgain bool) (failure error) {
 	var pending []store.Pending
 	for _, id := range ids[:min(len(ids), maxHeartbeatsRead)] {
-		pending = append(pending, r.Client.Start(ctx, store.Request{Op: store.Get, Class: store.Flush, Key: format.HeartbeatKey(id), Impatient: true}))
+		pending = append(pending, r.Client.Start(ctx, store.Request{Op: store.Get, Class: store.Flush, Key: format.HeartbeatKey(id), Impatient: true, Perishable: soonAgain}))
 	}
 	for i, p := range pending {
 		result := p.Wait()
+		if soonAgain && errors.Is(result.Err, store.ErrThrottled) {
+			continue
+		}
 		if failure = cmp.Or(failure, result.Err); result.Err != nil || result.Absent() {
 			continue
 		}
@@ -193,6 +245,9 @@ func (r *Roster) readHeartbeats(ctx context.Context, ids []format.NodeID) (failu
 		if err != nil {
 			r.Logger.Warn("cannot read a heartbeat", "err", format.InObject(format.HeartbeatKey(ids[i]), err))
 			continue
+		}
+		if heartbeat.Build.Recovery < r.Build.Recovery {
+			continue // it speaks of the catalog and the lanes of a cluster that is no more
 		}
 		if r.Heeds == nil || r.Heeds(heartbeat) {
 			r.Update(func(o Observer) { o.ReadHeartbeat(heartbeat) })

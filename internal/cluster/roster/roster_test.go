@@ -92,3 +92,20 @@ func TestTheLivingAreToldFromTheDeadWhateverDateTheAnswersHave(t *testing.T) {
 		})
 	}
 }
+
+// throttling answers every get with a 503.
+type throttling struct{ *driver.Memory }
+
+func (throttling) Get(context.Context, string, store.Range) ([]byte, error) {
+	return nil, store.ErrThrottled
+}
+
+func TestARefusedHeartbeatHoldsUpNoRoundOnAlert(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		view, began := &routing.View{Sought: []format.NodeID{2, 3}}, time.Now()
+		roster := &Roster{Client: driver.NewDriver(throttling{driver.NewMemory()}, driver.DriverOptions{}), View: func() *routing.View { return view }}
+		if err := roster.readUnreachable(t.Context()); err != nil || time.Since(began) >= AlertBeatInterval {
+			t.Errorf("the round ended after %v: %v", time.Since(began), err)
+		}
+	})
+}

@@ -46,7 +46,7 @@ func TestWhatIsBetweenTwoLanesHasANodeThatClientsCanReach(t *testing.T) {
 	source := Route{Owner: cut, Crew: []*format.Statement{other}, Holdings: &format.Holdings{Moves: format.Moves{Outgoing: &format.LaneSlot{Lane: 1}}}}
 	v := &View{
 		Nodes: []*format.Statement{cut, other}, Lanes: []Route{source, {Owner: other, Holdings: &format.Holdings{}}},
-		Places: map[format.Partition]Place{{}: {LeaderEpoch: 7, Released: true}},
+		Places: Places{0: {{LeaderEpoch: 7, Released: true}}},
 	}
 	if leader, leaderEpoch := v.Map(Client{}).Leader(format.Partition{}); leader != other || leaderEpoch != 7 {
 		t.Errorf("a partition is led by %+v at epoch %d", leader, leaderEpoch)

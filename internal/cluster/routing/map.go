@@ -47,9 +47,19 @@ func (v *View) SameForAll() bool {
 }
 
 // WideNodes are the broker ids that a client's map leads to, in order, if any node wants that map to be wide.
-func (v *View) WideNodes(client Client) (ids []int32) {
-	if !slices.ContainsFunc(v.Nodes, func(m *format.Statement) bool { return slices.Contains(m.WideClients, uint32(client.Key)) }) {
-		return nil
+// width is the most times that one node names the client.
+func (v *View) WideNodes(client Client) (ids []int32, width int) {
+	for _, m := range v.Nodes {
+		times := 0
+		for _, key := range m.WideClients {
+			if key == uint32(client.Key) {
+				times++
+			}
+		}
+		width = max(width, min(times, format.MaxWideClients))
+	}
+	if width == 0 {
+		return nil, 0
 	}
 	for lane, route := range v.Lanes {
 		switch {
@@ -63,7 +73,7 @@ func (v *View) WideNodes(client Client) (ids []int32) {
 		}
 	}
 	slices.Sort(ids)
-	return slices.Compact(ids)
+	return slices.Compact(ids), width
 }
 
 // Deputies are other nodes that will take a lane's appends in place of this one: its members, or else
@@ -174,7 +184,7 @@ func (m *Map) Chosen(yield func(*format.Statement) bool) {
 // Leader is the client's node for a partition, or nil. While the partition is between two lanes that is still
 // a node of the one that it left, which holds its appends.
 func (m *Map) Leader(p format.Partition) (*format.Statement, int32) {
-	place, known := m.view.Places[p]
+	place, known := m.view.Places.Of(p)
 	if !known {
 		return nil, -1
 	}

@@ -13,7 +13,7 @@ const FewReaders = 8
 // Server is where to send a partition's clients: to its owner, or else to a node that will serve
 // its readers. It may be nil. First is the lane on which the catalog put the partition.
 func (v *View) Server(p format.Partition, first format.LaneID) (server *format.Statement, leaderEpoch int32) {
-	place, known := v.Places[p]
+	place, known := v.Places.Of(p)
 	if !known {
 		return v.readerOfUnknown(first), -1
 	}
@@ -26,7 +26,7 @@ func (v *View) Server(p format.Partition, first format.LaneID) (server *format.S
 // Interim is where to send the clients of a partition that a planned change has left without an owner for a moment, or nil.
 // That node holds their appends. Some clients fail them if they are told that there is no leader.
 func (v *View) Interim(p format.Partition) (interim *format.Statement, leaderEpoch int32) {
-	place, known := v.Places[p]
+	place, known := v.Places.Of(p)
 	if !known {
 		return nil, -1
 	}
@@ -48,7 +48,7 @@ func (v *View) readerOfUnknown(first format.LaneID) *format.Statement {
 
 // Unowned reports whether any node may serve a partition's readers, and at which lane to start looking for it.
 func (v *View) Unowned(p format.Partition, first format.LaneID) (from format.LaneID, unowned bool) {
-	place, known := v.Places[p]
+	place, known := v.Places.Of(p)
 	switch route := v.Lane(place.Lane); {
 	case !known:
 		return first, v.readerOfUnknown(first) != nil

@@ -52,9 +52,12 @@ type View struct {
 	// Layout is what the catalog needs to open lanes and place new partitions. Open asks this node to open them.
 	Layout catalog.Layout
 	Open   bool
+	// Shares is how much of the cluster's bill for puts this node may spend, on its OwnLanes that are busy.
+	Shares   float64
+	OwnLanes int
 
-	// Alert says that the cluster may be split. Knock asks for one to be written.
-	Alert, Knock bool
+	// Alert says that this node is to look for others through the store. Pulse asks this node's lanes to, and Knock for one to be written.
+	Alert, Pulse, Knock bool
 	// Sought are those of Unreachable whose heartbeats are to be read meanwhile.
 	Sought []format.NodeID
 	// Fitness is what the node makes of its own work.
@@ -65,20 +68,34 @@ type View struct {
 	Dial []*format.Statement
 
 	// Places has those that are between lanes too. It is shared between views.
-	Places map[format.Partition]Place
+	Places Places
 	// BusyLanes counts those that have partitions.
 	BusyLanes int
 }
 
 // DoubtsCatalog reports whether a node that has so many of the catalog's slots, and last read on
 // at an earlier view, should do so again. A node that has gone may have written one and told nobody.
+// In a large cluster its neighbours find that out, and then state it.
 func (v *View) DoubtsCatalog(slots int64, earlier *View) bool {
+	if len(v.Nodes) > FewReaders && len(earlier.Nodes) > FewReaders {
+		return v.CatalogSlots > slots || !slices.Equal(earlier.Self.Hears, v.Self.Hears)
+	}
 	return v.CatalogSlots > slots || len(v.Nodes) != len(earlier.Nodes)
 }
 
 // AllHaveRead reports whether every node that is ready, and in reach, has so many of the catalog's slots.
 func (v *View) AllHaveRead(slots int64) bool {
 	return !slices.ContainsFunc(v.Nodes, func(m *format.Statement) bool { return m.Condition == format.Ready && m.CatalogSlots < slots })
+}
+
+// OwnMembers counts the members of the lanes that this node owns.
+func (v *View) OwnMembers() (members int) {
+	for _, route := range v.Lanes {
+		if route.Owner != nil && route.Owner.ID == v.Self.ID {
+			members += len(route.Crew)
+		}
+	}
+	return members
 }
 
 // UnknownHoldings are those of a lane of which nothing has been stated.
@@ -106,14 +123,6 @@ type Route struct {
 	Overdue bool
 }
 
-// A Place is where a partition is.
-type Place struct {
-	Lane        format.LaneID
-	LeaderEpoch int32
-	// Released says that it has left the lane, and is not known to have arrived.
-	Released bool
-}
-
 // Lane returns a lane's route, even if the lane is not known.
 func (v *View) Lane(id format.LaneID) Route {
 	if int(id) < len(v.Lanes) {
@@ -134,7 +143,7 @@ func (v *View) PlacedSlots(lanes int) int64 {
 // Partition says where a partition was last said to be. A leader epoch is only ever one that an
 // owner has stated, because a client that has seen too high a one ignores the truth.
 func (v *View) Partition(p format.Partition) (Place, bool) {
-	place, known := v.Places[p]
+	place, known := v.Places.Of(p)
 	return place, known && !place.Released
 }
 

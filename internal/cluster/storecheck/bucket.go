@@ -24,7 +24,7 @@ func (w *Watch) WatchBucket(ctx context.Context) {
 		if first == nil && w.record.Mark() == "" {
 			first, _ = w.readFirstSlot(ctx) // before the record, which shows that it is this cluster's
 		}
-		record := w.checkBucket(ctx)
+		record := w.checkBucket(ctx, store.Routine)
 		if record.ID != w.record.ID {
 			continue
 		}
@@ -37,8 +37,8 @@ func (w *Watch) WatchBucket(ctx context.Context) {
 
 // holdsCluster reports whether the bucket does, if the store says. One that still has the cluster's mark has lost an object, and has not been emptied.
 // The record is zero unless it was read.
-func (w *Watch) holdsCluster(ctx context.Context) (record format.Cluster, holds, known bool) {
-	result := store.Do(ctx, w.Store, store.Request{Op: store.Get, Class: store.Live, Key: format.ClusterKey})
+func (w *Watch) holdsCluster(ctx context.Context, rank store.Rank) (record format.Cluster, holds, known bool) {
+	result := store.Do(ctx, w.Store, store.Request{Op: store.Get, Class: store.Live, Rank: rank, Key: format.ClusterKey})
 	if result.Absent() {
 		if holds, known = w.showsOrigin(ctx); holds {
 			w.complaints.Do(func() {
@@ -72,8 +72,8 @@ func (w *Watch) readFirstSlot(ctx context.Context) (_ *format.Nonce, known bool)
 	return nil, got.Err == nil
 }
 
-func (w *Watch) checkBucket(ctx context.Context) format.Cluster {
-	record, holds, known := w.holdsCluster(ctx)
+func (w *Watch) checkBucket(ctx context.Context, rank store.Rank) format.Cluster {
+	record, holds, known := w.holdsCluster(ctx, rank)
 	if known && !holds {
 		w.closing.Do(func() {
 			w.Logger.Error("the bucket no longer holds this cluster, so the node serves nothing more; restore the bucket, and restart the node",
@@ -92,7 +92,7 @@ func (w *Watch) HoldWrite(ctx context.Context) error {
 			began := time.Now()
 			ctx, cancel := context.WithTimeout(context.Background(), store.Silent.At(w.Store.Health().Latency))
 			defer cancel()
-			w.checkBucket(ctx)
+			w.checkBucket(ctx, store.Usual)
 			w.checkedAt.Store(&began)
 			return nil, nil
 		})

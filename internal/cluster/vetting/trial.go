@@ -7,9 +7,7 @@ import (
 	"time"
 
 	"driftlog/internal/cluster/mesh"
-	"driftlog/internal/cluster/roster"
 	"driftlog/internal/format"
-	"driftlog/internal/sleep"
 	"driftlog/internal/store"
 	"driftlog/internal/store/race"
 )
@@ -21,7 +19,9 @@ func (v *Vetter) try(ctx context.Context, peer *format.Statement) {
 		defer conn.Close()
 		v.Serve(ctx, peer.ID, conn)
 	} else if mesh.IsUnoffered(err) {
-		v.awaitCall(ctx, peer)
+		v.note(peer.ID, (*stranger).answered)
+		v.note(peer.ID, (*stranger).missed)
+		v.config.Outdated(peer)
 	} else {
 		v.note(peer.ID, func(s *stranger) { s.gone = true })
 	}
@@ -37,24 +37,11 @@ func (v *Vetter) Serve(ctx context.Context, peer format.NodeID, conn net.Conn) {
 	if err == nil {
 		v.pass(peer)
 	} else if errors.Is(err, race.ErrOtherBucket) {
-		v.fail(peer, conn.RemoteAddr().String(), err)
+		v.note(peer, (*stranger).missed).warning.Do(func() {
+			v.config.Logger.Warn("ignoring a node that has this cluster's key and seems to use another bucket, such as a copy", "node", peer, "address", conn.RemoteAddr().String(), "err", err)
+		})
 	}
 	v.config.Client.Start(v.life, store.Request{Op: store.Delete, Class: store.Collect, Key: key, Keys: []string{key}, Impatient: true})
-}
-
-// awaitCall is the trial of a build that swaps no nonces. A knock makes it list the heartbeats, and it calls whom it finds there.
-func (v *Vetter) awaitCall(ctx context.Context, peer *format.Statement) {
-	v.note(peer.ID, (*stranger).answered)
-	v.note(peer.ID, (*stranger).missed) // until it calls
-	if roster.Knock(ctx, v.config.Client) == nil && sleep.For(ctx, store.RetryLater+linkWait.At(v.config.Latency())) && v.check(peer.ID) != nil {
-		v.fail(peer.ID, peer.PeerAddress, errNotCalled)
-	}
-}
-
-func (v *Vetter) fail(peer format.NodeID, address string, why error) {
-	v.note(peer, (*stranger).missed).warning.Do(func() {
-		v.config.Logger.Warn("ignoring a node that has this cluster's key and seems to use another bucket, such as a copy", "node", peer, "address", address, "err", why)
-	})
 }
 
 // answered keeps a peer that has failed before in doubt during its next trial.

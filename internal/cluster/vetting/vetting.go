@@ -5,8 +5,7 @@
 //
 //   - The two have each read a nonce that the other has just written. A caller begins with this.
 //   - The peer is reachable, so every link on the way to it has been vetted.
-//   - The peer calls this very node, and its heartbeat is in this node's bucket. It has then vetted this node, or is of a build that swaps
-//     no nonces and has found this node's heartbeat in its own bucket. Such a peer is never called first.
+//   - The peer calls this very node, and its heartbeat is in this node's bucket. It has then vetted this node.
 //
 // See journal/one-bucket.md.
 package vetting
@@ -40,16 +39,13 @@ const (
 )
 
 var (
-	// linkWait is how long a starting node waits for a link to a peer that has answered. An earlier build takes longest: it must read a knock, and then list the heartbeats.
+	// linkWait is how long a starting node waits for a link to a peer that has answered.
 	linkWait = store.Wait{RoundTrips: 8, Plus: 4 * time.Second}
 	// trialTime bounds a trial, with all of its looks.
 	trialTime = store.Wait{RoundTrips: 20, Plus: 2 * store.Patience}
 )
 
-var (
-	errUnvetted  = errors.New("the peer has not shown that it uses this node's bucket")
-	errNotCalled = errors.New("it is of an earlier build, and has not answered a knock in this node's bucket with a call")
-)
+var errUnvetted = errors.New("the peer has not shown that it uses this node's bucket")
 
 // Config is what a Vetter needs from its node.
 type Config struct {
@@ -57,8 +53,10 @@ type Config struct {
 	Latency func() time.Duration
 	View    func() *routing.View
 	// Call connects to [mesh.Vetting].
-	Call   mesh.Caller
-	Logger *slog.Logger
+	Call mesh.Caller
+	// Outdated hears of a peer whose build cannot be vetted.
+	Outdated func(*format.Statement)
+	Logger   *slog.Logger
 }
 
 // A Vetter knows which peers use its node's bucket.

@@ -38,6 +38,9 @@ export function fill(parent, children) {
   });
 }
 
+// undisguised spells out the characters that could make text look like something else.
+export const undisguised = text => text.replace(/(?![\n\t])[\p{Cc}\p{Cf}]/gu, hidden => `\\u{${hidden.codePointAt(0).toString(16)}}`);
+
 export const bar = share => el("div.bar", {"--share": `${Math.min(100, 100 * share || 0)}%`});
 
 // request resolves against the origin, since fetch refuses a page's address that has a password in it.

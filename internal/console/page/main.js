@@ -1,8 +1,10 @@
 // Asks for an overview once a second, while the page can be seen.
+import "./audit.js";
+import "./clients.js";
 import {showCluster, showHealth} from "./cluster.js";
 import {byId, count, el, fill, request} from "./dom.js";
 import {showBill, showPlots} from "./plots.js";
-import {showGroups, showTopics} from "./tables.js";
+import {showDoors, showGroups, showHeldBack, showTopics, showTrash} from "./tables.js";
 
 const interval = 1000;
 // "driftlog dev --demo" stands in front of the nodes and adds api/demo. A node itself has no such thing.
@@ -16,7 +18,10 @@ async function refresh() {
   showPlots(overview.Points ?? []);
   showBill(overview.Bill);
   showCluster(overview, demoControls);
+  showHeldBack(overview.HeldBack ?? []);
+  showDoors(overview.Doors ?? []);
   showTopics(overview.Topics ?? []);
+  showTrash(overview.Trash ?? []);
   showGroups(overview.Groups ?? []);
 }
 

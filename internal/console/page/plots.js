@@ -40,9 +40,10 @@ export function showBill(bill) {
   const row = (label, amount) => el("p.row", el("span", label), el("span", dollars(amount)));
   fill(byId("bill"), [
     el("h2", "Bill, projected"),
-    el("p.figure", dollars(bill.Puts + bill.Gets + bill.Storage + bill.Zones), el("span.note", "a month")),
-    row("Puts and listings", bill.Puts), row("Gets", bill.Gets), row(`Keeping ${bytes(bill.Bytes)}`, bill.Storage),
+    el("p.figure", dollars(bill.Puts + bill.Gets + bill.Storage + bill.Zones + bill.Zoneless), el("span.note", "a month")),
+    row("Puts and listings", bill.Puts), row("Gets", bill.Gets), row(`Keeping ${bytes(bill.Bytes)} by day 30`, bill.Storage),
     row(`${bytes(bill.ZoneBytes)} between zones`, bill.Zones),
-    el("p.note", "At these rates and AWS's list prices."),
+    ...(bill.Zoneless > 0 ? [row("Readers that name no zone, if in the region", bill.Zoneless)] : []),
+    el("p.note", "At these rates and AWS's list prices, with requests by --put-price."),
   ]);
 }

@@ -6,6 +6,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kerr"
 
 	"driftlog/internal/auth"
+	"driftlog/internal/format"
 	"driftlog/internal/log/part"
 	"driftlog/internal/pause"
 )
@@ -24,10 +25,20 @@ type Origin struct {
 	Connection part.Connection
 	// Final says that the client will not repeat the request. A node passes such a one on even while it is stopping.
 	Final bool
+	// DeputySilence is nil unless the request has come from another node.
+	DeputySilence *Silence
 
 	mu               sync.Mutex
 	closed, passedOn bool
 	charges          []func()
+}
+
+// Maker is the user to store with what the request makes. It is empty without authentication, or if the write version has no place for it.
+func (o *Origin) Maker(writeVersion func() format.Version) string {
+	if o.Caller == nil || o.Caller == auth.Unrestricted || writeVersion == nil || !writeVersion().Has(format.Quotas) {
+		return ""
+	}
+	return o.Caller.User()
 }
 
 // Close says that the client has had its answer. What is still held is dropped, and the owners' answers are charged no more.

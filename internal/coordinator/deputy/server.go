@@ -2,8 +2,10 @@ package deputy
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"net"
+	"sync/atomic"
 	"time"
 
 	"driftlog/internal/auth"
@@ -44,16 +46,32 @@ type Server struct {
 
 // Serve is for one deputy's connection, until that fails or the context ends.
 func (s *Server) Serve(ctx context.Context, _ format.NodeID, conn net.Conn) {
-	in := &inlet{Server: s, began: time.Now(), outbox: newOutbox()}
+	in := &inlet{Server: s, Silence: &Silence{began: time.Now()}, outbox: newOutbox()}
 	defer in.outbox.close()
+	defer in.end()
 	mesh.Converse(ctx, conn, in.outbox.drain, in.read)
 }
 
 // An inlet is one link. The owner's clock on it counts from began.
 type inlet struct {
 	*Server
-	began  time.Time
+	*Silence
 	outbox *outbox
+}
+
+// Silence measures how long a deputy has said nothing on one link. One that runs pings until it hangs up.
+type Silence struct {
+	began time.Time
+	// heard is from then until the last frame, and ended until the link's end, if that has come.
+	heard, ended atomic.Int64
+}
+
+func (s *Silence) hear() { s.heard.Store(int64(time.Since(s.began))) }
+func (s *Silence) end()  { s.ended.Store(int64(time.Since(s.began)) + 1) }
+
+// Long reports whether the deputy may be frozen or cut off, with clients waiting on it. It is false of nil.
+func (s *Silence) Long() bool {
+	return s != nil && cmp.Or(time.Duration(s.ended.Load()), time.Since(s.began))-time.Duration(s.heard.Load()) > pause.Long
 }
 
 func (in *inlet) read(ctx context.Context, conn net.Conn) {
@@ -68,7 +86,7 @@ func (in *inlet) receive(ctx context.Context, frames *mesh.Frames[header]) error
 	if err != nil {
 		return err
 	}
-	if h.Ticket == 0 {
+	if in.hear(); h.Ticket == 0 {
 		in.answer(0, nil, nil)
 		return nil
 	}
@@ -78,7 +96,7 @@ func (in *inlet) receive(ctx context.Context, frames *mesh.Frames[header]) error
 		return err
 	}
 	principal, host, body := rest[:h.PrincipalBytes], rest[h.PrincipalBytes:][:h.HostBytes], rest[h.PrincipalBytes+h.HostBytes:]
-	origin := &Origin{Caller: in.Vouched(string(principal), string(host))}
+	origin := &Origin{Caller: in.Vouched(string(principal), string(host)), DeputySilence: in.Silence}
 	if origin.Caller == nil {
 		release()
 		in.answer(h.Ticket, nil, errUnserved)

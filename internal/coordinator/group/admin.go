@@ -19,7 +19,7 @@ type Listing struct {
 
 // A ListRequest lists a shard's groups. Its answer is a []Listing, by name.
 type ListRequest struct {
-	// Reader, unless it is nil, asks only for the progress of its groups in Partitions, in any order. Earlier builds ignore it.
+	// Reader, unless it is nil, asks only for the progress of its groups in Partitions, in any order.
 	Reader     *Client
 	Partitions []format.Partition
 }

@@ -49,6 +49,7 @@ type classic struct {
 	synced        int           // members with a waiting sync
 	phaseDeadline time.Duration // a generation forms by then, whoever else may be on the way
 	gatherUntil   time.Duration // a first generation does not form before this
+	renewAt       time.Duration // no waiting join is renewed before this
 
 	putOffBytes int // the growth for the leader's last assignments, if that waits for the other nodes to hear of it
 }
@@ -63,6 +64,7 @@ type classicMember struct {
 
 	*watch                  // its task is to join or to sync
 	join, sync shard.Ticket // its waiting requests, or zero; not stored
+	wearies    bool         // as in its last [JoinRequest]; not stored
 	growth
 
 	// unstoredBytes is held in place of its record, until it is told its id with its first generation. Its client

@@ -35,6 +35,8 @@ type JoinRequest struct {
 
 	// What the client's version of the request allows.
 	TakesOffer, CanSkipAssignment bool
+	// Wearies says that the client retries a join only for a session, and takes any number of offers: see [classic.renewJoins].
+	Wearies bool
 }
 
 // Joined tells a member its generation.
@@ -223,6 +225,7 @@ func (r JoinRequest) asMember(id string) *classicMember {
 	member := &classicMember{
 		id: id, instance: r.From.Instance, client: r.Client,
 		sessionTimeout: r.SessionTimeout, rebalanceTimeout: r.RebalanceTimeout,
+		wearies: r.Wearies && r.TakesOffer && r.From.Member != "",
 	}
 	if member.rebalanceTimeout <= 0 { // the oldest clients send none
 		member.rebalanceTimeout = r.SessionTimeout

@@ -1,6 +1,7 @@
 package group
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -43,7 +44,37 @@ func (c *classic) settle() {
 	if c.phase == joining && (c.allJoined() || c.passed(c.phaseDeadline)) {
 		c.formGeneration()
 	}
+	c.renewJoins()
 	c.save()
+}
+
+// renewJoins is for a rebalance that waits for a silent member, and so may outlast a session. A client that wearies would
+// then give up at the next change of coordinator. It is offered its own id, and so begins a new join, with a new session's retries.
+// Meanwhile it is as one that [classic.joinedElsewhere]. Nobody is sent away once all have joined, or shortly before the deadline.
+func (c *classic) renewJoins() {
+	const renewalsInASession = 10
+	if c.phase != joining || !c.passed(c.renewAt) {
+		return
+	}
+	var weary []*classicMember
+	for _, member := range c.members {
+		if member.join != 0 && member.wearies && !member.mayBeStranded() && c.phaseDeadline-c.machine.now > member.sessionTimeout/2 {
+			weary = append(weary, member)
+		}
+	}
+	isSilent := func(m *classicMember) bool { return m.lastJoin != joinWaiting && m.quiet() && !m.taskOver() }
+	if len(weary) == 0 || !slices.ContainsFunc(sortedValues(c.members), isSilent) {
+		return
+	}
+	slices.SortFunc(weary, func(a, b *classicMember) int { return cmp.Compare(a.id, b.id) })
+	shortest := maxSessionTimeout
+	for _, member := range weary {
+		c.machine.state.ReplySoftly(shard.Reply{Ticket: member.join, Answer: Joined{Member: member.id, Offer: true}})
+		member.join, shortest = 0, min(shortest, member.sessionTimeout)
+		c.joined--
+		member.keepAlive()
+	}
+	c.renewAt = c.after(shortest / renewalsInASession)
 }
 
 // joinedElsewhere says that a member's join is waiting at an earlier owner. If that has frozen, the client may not give up

@@ -22,6 +22,9 @@ const (
 	CommitRetention = 30 * 24 * time.Hour
 	// bareGroupRetention is how long a group with no members and no commits is still listed.
 	bareGroupRetention = 10 * time.Minute
+	// SerialPeriod is the longest from one commit to the next, for a member that waits on them. Those that commit
+	// by a timer do so less often, and so does any member of a cluster that is overloaded.
+	SerialPeriod = 400 * time.Millisecond
 )
 
 // A Commit is a group's position in a partition. Topic ids are never used again, so a topic
@@ -35,6 +38,8 @@ type Commit struct {
 	Unstable bool `cbor:",omitempty"`
 	// ByName says, in a request, that the client gave the topic's name and a node looked up its id. It is not kept.
 	ByName bool `cbor:",omitempty"`
+	// OnlyForward has its request refused if it would move the offset back: see rewind.go. It is not kept.
+	OnlyForward bool `cbor:",omitempty"`
 }
 
 // A CommitRequest stores commits. Its answer is an []error, one for each.
@@ -46,6 +51,12 @@ type CommitRequest struct {
 	AsksIfOutdated bool `cbor:",omitempty"`
 	// Unawaited says that the client had hung up when its node read this.
 	Unawaited bool `cbor:",omitempty"`
+	// Unproved is how long before this came its client last showed that it uses the connection. Earlier builds leave it out.
+	Unproved time.Duration `cbor:",omitempty"`
+	// Audited is how long it has waited for its record in the audit log. Earlier builds ignore it.
+	Audited time.Duration `cbor:",omitempty"`
+	// Serial says that it came within [SerialPeriod] of its connection's last, and yet after that was answered.
+	Serial bool `cbor:",omitempty"`
 }
 
 func (r CommitRequest) apply(m *machine, ticket shard.Ticket) error {
@@ -69,16 +80,17 @@ func (r datedCommit) apply(m *machine, ticket shard.Ticket) error {
 	if err := g.admitCommits(plainCommit, r.From, r.Commits); err != nil {
 		return err
 	}
-	if g.overtaken(r) {
+	origin := r.origin()
+	if err := g.refuseIfLate(r, origin); err != nil {
+		return err
+	}
+	if g.forbidsRewind(r.Commits) {
 		return kerr.CoordinatorLoadInProgress
 	}
 	errs := make([]error, len(r.Commits))
 	for i, commit := range r.Commits {
 		if errs[i] = g.admitOffset(r.From, commit); errs[i] == nil {
-			errs[i] = g.commit(commit)
-		}
-		if errs[i] == nil {
-			m.recentCommits.note(r, commit.Partition, m.now)
+			errs[i] = g.takeCommit(r, commit, origin)
 		}
 	}
 	if slices.Contains(errs, nil) && g.membership.empty() {
@@ -100,10 +112,10 @@ func (r datedCommit) apply(m *machine, ticket shard.Ticket) error {
 // behind this one, and the name be another topic's by now.
 func (m *machine) admit(commit *Commit) error {
 	byName := commit.ByName
-	switch commit.ByName = false; {
+	switch commit.ByName, commit.OnlyForward = false, false; {
 	case javaLength(commit.Metadata) > maxMetadataChars:
 		return kerr.OffsetMetadataTooLarge
-	case byName && m.topics.TopicDeleted(commit.Partition.Topic):
+	case byName && m.deleted(commit.Partition.Topic):
 		return kerr.UnknownTopicOrPartition
 	}
 	return nil
@@ -117,7 +129,13 @@ func javaLength(text string) (length int) {
 	return length
 }
 
-func (g *group) commit(commit Commit) error {
+// A keptCommit has the origin of its partition's last plain commit, if this owner took that. A request's commits share one.
+type keptCommit struct {
+	Commit
+	origin *commitOrigin
+}
+
+func (g *group) commit(commit Commit, origin *commitOrigin) error {
 	if err := g.machine.admit(&commit); err != nil {
 		return err
 	}
@@ -128,7 +146,7 @@ func (g *group) commit(commit Commit) error {
 	if grows && !g.hasRoomToKeep(g.machine.state.Growth(key, value)) {
 		return kerr.InvalidCommitOffsetSize
 	}
-	g.commits[commit.Partition] = commit
+	g.commits[commit.Partition] = keptCommit{commit, origin}
 	g.machine.state.Put(key, value)
 	g.supersede(commit.Partition, len(g.pending[commit.Partition]))
 	return nil
@@ -143,12 +161,20 @@ type FetchRequest struct {
 	Partitions []format.Partition
 	// Stable asks to be told of the partitions in which a transaction has an offset pending.
 	Stable bool
+	// Furthest asks for offsets alone, pending ones included, and for an answer that does not wait for the store. It is only a hint.
+	Furthest bool `cbor:",omitempty"`
+	// Serial is as in a [CommitRequest], and only for a member.
+	Serial bool `cbor:",omitempty"`
 }
 
 func (r FetchRequest) apply(m *machine, ticket shard.Ticket) error {
 	g := m.group(r.Group)
 	if err := g.membership.admitFetch(r.From); err != nil {
 		return err
+	}
+	if r.Furthest {
+		m.state.ReplySoftly(shard.Reply{Ticket: ticket, Answer: g.furthestIn(r.Partitions)})
+		return nil
 	}
 	partitions := r.Partitions
 	if r.All {
@@ -161,7 +187,7 @@ func (r FetchRequest) apply(m *machine, ticket shard.Ticket) error {
 		if r.Stable && len(g.pending[p]) > 0 {
 			commits = append(commits, Commit{Partition: p, Offset: -1, LeaderEpoch: -1, Unstable: true})
 		} else if commit, ok := g.commits[p]; ok {
-			commits = append(commits, commit)
+			commits = append(commits, commit.Commit)
 		}
 	}
 	m.answer(ticket, commits)

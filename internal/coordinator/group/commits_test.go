@@ -270,3 +270,15 @@ func TestCommitsCanBeDeletedOnlyInTopicsThatNobodyReads(t *testing.T) {
 	wantEqual(r, errs, []error{kerr.GroupSubscribedToTopic, nil})
 	wantEqual(r, answer(r, r.fetch()), []Commit{{Partition: payments(0), Offset: 5}})
 }
+
+func TestAMemberThatWaitsOnItsCommitsHurriesTheOwnerThroughADeputyToo(t *testing.T) {
+	r := newRig(t)
+	pass := func(commit CommitRequest) (hurried bool) {
+		r.hurriedUntil, commit.Group, commit.Commits = time.Time{}, testGroup, []Commit{{Partition: payments(0)}}
+		r.Take(testShard, r.origin, encodeRequest(commit)).Begin()
+		return r.hurriedUntil.Equal(r.storeTime.Add(SerialPeriod))
+	}
+	stranger := Identity{Member: "stranger", Generation: 1}
+	got := []bool{pass(CommitRequest{From: outsider}), pass(CommitRequest{From: outsider, Serial: true}), pass(CommitRequest{From: stranger, Serial: true})}
+	wantEqual(r, got, []bool{false, true, false})
+}

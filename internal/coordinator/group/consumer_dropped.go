@@ -25,6 +25,11 @@ func (c *consumer) mayBeTakingDropped(member *consumerMember, r ConsumerHeartbea
 }
 
 // droppedUntil goes by the member's task to revoke, which takeovers do not renew. It leaves time to ask before that runs out.
+// A client that has heard of the partitions is waited for, as on Kafka.
 func (member *consumerMember) droppedUntil() time.Duration {
-	return member.task.due - member.rebalanceTimeout + min(droppedPatience, member.rebalanceTimeout/2)
+	patience := min(droppedPatience, member.rebalanceTimeout/2)
+	if member.heardOfGain {
+		return member.task.due - patience
+	}
+	return member.task.due - member.rebalanceTimeout + patience
 }

@@ -47,6 +47,23 @@ func TestAPartitionThatAMemberIsAboutToTakeGoesToNoOtherThoughItSubscribesAnew(t
 	}
 }
 
+func TestWithNoFaultAMemberThatHasDroppedATopicIsWaitedForUntilNearItsRebalanceTimeout(t *testing.T) {
+	r := newRig(t)
+	a, b := r.newReader("a"), r.newReader("b")
+	a.Generation = answer(r, a.send()).Epoch
+	b.beat()
+	answer(r, r.ConsumerHeartbeat(ConsumerHeartbeatRequest{Group: testGroup, From: a.Identity, Topics: []string{"refunds"}}))
+	for range (rebalanceTimeout - droppedPatience) / ConsumerHeartbeatInterval {
+		answer(r, a.sendBare())
+		wantEqual(r, b.beat(), 0)
+		r.pass(ConsumerHeartbeatInterval)
+	}
+	wantRefusal(r, a.sendBare(), kerr.CoordinatorNotAvailable)
+	answer(r, a.sendAfterDropping())
+	wantEqual(r, b.beat(), 6)
+	wantEqual(r, r.isStored(a.Member), true)
+}
+
 func TestAMemberIsNotMadeToClaimATopicThatItHasStoppedReading(t *testing.T) {
 	r := newRig(t)
 	a, b := r.dropWhileTaking(false)

@@ -167,7 +167,7 @@ func (c *consumer) heartbeat(member *consumerMember, r ConsumerHeartbeatRequest,
 		return kerr.FencedMemberEpoch
 	}
 	member.restartSession()
-	member.slow = r.SlowToSettle
+	member.slow, member.heardOfGain = r.SlowToSettle, member.heardOfGain && !r.complete()
 	if r.Owned != nil {
 		member.informed = slices.Equal(*r.Owned, member.assigned)
 		member.noteClaim(*r.Owned)
@@ -217,6 +217,9 @@ func (member *consumerMember) noteClaim(owned Assignment) {
 func (c *consumer) mayHaveMissedRevocation(member *consumerMember, owned *Assignment) bool {
 	if owned != nil && slices.ContainsFunc(member.revoking, owned.has) {
 		member.noticesRevocation = true
+	}
+	if member.askAt > c.machine.now+revocationPatience {
+		member.askAt = 0 // so long a wait is only for a dropped topic, which may since have been taken up again, or deleted
 	}
 	switch now := c.machine.now; {
 	case len(member.revoking) == 0 || member.noticesRevocation:
@@ -322,6 +325,7 @@ func (c *consumer) advance(member *consumerMember, r ConsumerHeartbeatRequest, t
 	if member.slow = r.SlowToSettle; gains {
 		member.gain(len(member.assigned), member.rebalanceTimeout)
 		member.setOwesClaim(true)
+		member.heardOfGain = true
 	} else if r.Owned != nil {
 		member.noteClaim(*r.Owned) // it may just have lost those that it had yet to name
 	}

@@ -26,6 +26,8 @@ type terseClient struct {
 	taking      *Assignment
 
 	hasNews, owesAck, owesTopics, owesAll bool
+	// disturbed says that a heartbeat has failed, or its coordinator has changed, since it last heard of a new partition.
+	disturbed bool
 
 	connection part.Connection
 	// abandoned delivers a heartbeat that it gave up on, with the connection that it had then.
@@ -110,7 +112,11 @@ func (w *crowd) beat(c *terseClient, answerIsLost bool) {
 		w.fail("%s was expelled", c.Member)
 	}
 	if c.owesAll = err != nil || answerIsLost; c.owesAll {
+		c.disturbed = true
 		return
+	}
+	if news && len(standing.Assignment.without(c.told)) > 0 {
+		c.disturbed = false
 	}
 	if c.Generation = standing.Epoch; news {
 		c.told, c.hasNews = *standing.Assignment, true
@@ -162,7 +168,7 @@ func (w *crowd) connect() part.Connection {
 
 func (w *crowd) abandon(c *terseClient) {
 	request, old := c.request(), c.connection
-	c.connection, c.owesAll = w.connect(), true
+	c.connection, c.owesAll, c.disturbed = w.connect(), true, true
 	c.abandoned = func() {
 		_, err := outcome(w.rig, w.over(old).ConsumerHeartbeat(request))
 		w.trace = append(w.trace, fmt.Sprintln("abandoned:", request.From, request.Topics, "owns", brief(request.Owned), err))
@@ -201,7 +207,7 @@ func (w *crowd) step(faults bool) {
 	case faults && w.oneIn(40):
 		w.takeOver()
 		for _, c := range w.clients {
-			c.abandoned = nil // it went to the last owner
+			c.abandoned, c.disturbed = nil, true // it went to the last owner
 		}
 		w.trace = append(w.trace, "takeover\n")
 	case w.topicsChange && w.oneIn(15):
@@ -235,6 +241,35 @@ func (w *crowd) settled() bool {
 	return settled && w.listings()[0].State != "Reconciling"
 }
 
+func (w *crowd) takesDropped(c *terseClient) bool {
+	return c.taking != nil && slices.ContainsFunc(c.taking.without(c.owned), func(p TopicPartition) bool {
+		topic := w.topics.TopicByUUID(p.Topic)
+		return topic != nil && !slices.Contains(c.topics, topic.Name)
+	})
+}
+
+// stall has one application stop polling, while its client's heartbeats go on.
+func (w *crowd) stall(stalled *terseClient, d time.Duration) {
+	for range d / ConsumerHeartbeatInterval {
+		for _, c := range w.clients {
+			if w.beat(c, false); c != stalled {
+				c.poll()
+			}
+			w.settled()
+		}
+		w.pass(ConsumerHeartbeatInterval)
+	}
+}
+
+// awaitsSilentClient is true while a client that will acknowledge nothing cannot be told from one whose application has stalled.
+func (w *crowd) awaitsSilentClient() bool {
+	g, _ := w.machine().group(testGroup).membership.(*consumer)
+	return w.hasty && slices.ContainsFunc(w.clients, func(c *terseClient) bool {
+		member := g.members[c.Member]
+		return c.skipsReturns && c.taking == nil && !c.disturbed && member.heardOfGain && g.mayYetTake(member, member.revoking) && !g.mayYetClaim(member, member.revoking)
+	})
+}
+
 func TestAGroupSettlesWithNoTimeoutWhateverTheOrderOfJoinsLeavesAndAcknowledgements(t *testing.T) {
 	settleCrowds(t, false, revocationPatience-ConsumerHeartbeatInterval) // which is less than any timeout
 }
@@ -254,8 +289,13 @@ func settleCrowds(t *testing.T, hasty bool, limit time.Duration) {
 			w.step(faults)
 			w.settled()
 		}
+		if i := slices.IndexFunc(w.clients, w.takesDropped); i >= 0 && !faults && !w.abandons && !w.topicsChange {
+			w.stall(w.clients[i], 3*revocationPatience)
+		}
 		for waited := time.Duration(0); !w.settled(); waited += ConsumerHeartbeatInterval {
-			if waited > limit {
+			if w.awaitsSilentClient() {
+				waited = 0 // it is asked before it would be expelled, which fails the test
+			} else if waited > limit {
 				w.fail("seed %d: the group has not settled in %v", seed, limit)
 			}
 			for _, c := range w.clients {

@@ -56,3 +56,22 @@ func (c *consumer) bytes() int {
 	}
 	return bytes
 }
+
+// Holdings makes the machine a [shard.Holder].
+func (m *machine) Holdings(add func(maker string, bytes int)) {
+	for key, bytes := range m.state.Charges {
+		if g := m.groups[shard.NameIn(key)]; g != nil {
+			add(g.maker, bytes)
+		}
+	}
+	for _, g := range m.groups {
+		switch c := g.membership.(type) {
+		case *classic:
+			for _, member := range c.members {
+				add(g.maker, member.unstoredBytes)
+			}
+		case *consumer:
+			add(g.maker, assignmentBytes(c.topics))
+		}
+	}
+}

@@ -96,8 +96,9 @@ type Client struct{ ID, Host string }
 type group struct {
 	machine    *machine
 	name       string
-	generation int32 // the consumer protocol calls it the group epoch
-	commits    map[format.Partition]Commit
+	maker      string // the user who first used it, if that is known
+	generation int32  // the consumer protocol calls it the group epoch
+	commits    map[format.Partition]keptCommit
 	membership membership
 	// pending has, for each partition, the offsets that wait for an outcome, oldest first. parts are those that they are in.
 	pending map[format.Partition][]*pendingCommit
@@ -150,7 +151,7 @@ func (m *machine) group(name string) *group {
 	if g := m.groups[name]; g != nil {
 		return g
 	}
-	g := &group{machine: m, name: name, commits: map[format.Partition]Commit{}, watches: map[string]*watch{}}
+	g := &group{machine: m, name: name, maker: m.caller, commits: map[format.Partition]keptCommit{}, watches: map[string]*watch{}}
 	g.membership = newClassic(g)
 	return g
 }
@@ -203,9 +204,9 @@ func (g *group) hasRoomToKeep(growth int) bool { return g.hasRoomTo(max(g.need()
 
 func (g *group) hasRoomTo(need shard.Need, growth int) bool {
 	if need == shard.Start {
-		growth += len(g.name) + shard.RecordOverheadBytes
+		growth += len(g.name) + len(g.maker) + shard.RecordOverheadBytes
 	}
-	room := g.machine.state.HasRoomTo(need, growth) || g.hasRoomBesideGreedy(need, growth)
+	room := g.machine.state.HasRoomTo(need, growth) || g.hasRoomBesideGreedy(need, growth) || g.machine.state.HasRoomBesideLargest(g.maker, need, growth)
 	if !room {
 		g.noteNoRoom()
 	}

@@ -48,7 +48,7 @@ type openPart struct {
 	producer part.Producer
 	commits  map[format.Partition]*pendingCommit
 
-	inherited, enlisted bool
+	inherited, needsAdd, enlisted, ending bool
 	// retryAt is when to ask again that it be enlisted.
 	retryAt time.Duration
 	waiters []*pendWaiter
@@ -113,7 +113,7 @@ func (m *machine) tickParts() {
 func (p *openPart) enlist() {
 	m := p.group.machine
 	if p.retryAt = m.now + part.Retry; m.parts.rise == 0 {
-		m.parts.send(part.Message{Kind: part.Enlist, Producer: p.producer, Part: p.name, Term: m.parts.term})
+		m.parts.send(part.Message{Kind: part.Enlist, Producer: p.producer, Part: p.name, Term: m.parts.term, NeedsAdd: p.needsAdd})
 	}
 }
 
@@ -138,6 +138,10 @@ func (m *machine) hearOfPart(message part.Message) {
 		if p != nil && ps.begun && ps.rise == 0 && message.Term == ps.term {
 			p.enlisted = true
 			p.answerWaiters()
+		}
+	case part.Ending:
+		if p != nil {
+			p.ending = true
 		}
 	case part.Commit, part.Abort:
 		if p != nil && message.Fenced {

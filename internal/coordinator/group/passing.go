@@ -26,6 +26,7 @@ var kinds = map[byte]kind{
 	12: kindOf[ListRequest, []Listing](),
 	13: kindOf[PendRequest, []error](),
 	14: kindOf[AskingRequest, struct{}](),
+	15: kindOf[LonerRequest, struct{}](),
 }
 
 type kind struct {

@@ -17,7 +17,7 @@ var passed = []any{
 	JoinRequest{}, Joined{}, SyncRequest{}, Synced{}, HeartbeatRequest{}, struct{}{}, LeaveRequest{}, struct{}{},
 	CommitRequest{}, struct{}{}, FetchRequest{}, []Commit{}, DeleteCommitsRequest{}, struct{}{}, DeleteRequest{}, struct{}{},
 	DescribeRequest{}, Description{}, ConsumerHeartbeatRequest{}, Standing{}, ConsumerDescribeRequest{}, ConsumerDescription{},
-	ListRequest{}, []Listing{}, PendRequest{}, struct{}{}, AskingRequest{}, struct{}{},
+	ListRequest{}, []Listing{}, PendRequest{}, struct{}{}, AskingRequest{}, struct{}{}, LonerRequest{}, struct{}{},
 }
 
 // fill gives every list so many elements, and notes the fields' names. With none, what may be nil is empty instead.
@@ -74,9 +74,9 @@ func TestEveryRequestAndAnswerIsTheSameAfterTheHop(t *testing.T) {
 	}
 	// Nodes of two builds go by these. Add to them, and change none.
 	maps.DeleteFunc(names, func(_ string, sent bool) bool { return !sent })
-	const known = `All Askers AsksIfOutdated Assigned Assignment Assignments Assignor AwaitsCommits ByName CanSkipAssignment Client Commits Epoch From Generation Group Host ID Index Instance Leader LeaderEpoch
-		Marks Member Members Metadata Name Offer Offset Owned Partition Partitions Pattern Producer Progress Protocol ProtocolType Protocols Rack Reader RebalanceTimeout SessionTimeout Shard
-		SkipAssignment SlowToSettle Stable State TakesOffer Target Topic Topics TransactionalID Type Unawaited Unstable`
+	const known = `All Askers AsksIfOutdated Assigned Assignment Assignments Assignor Audited AwaitsCommits ByName CanSkipAssignment Client Commits Epoch From Furthest Generation Group Host ID Index Instance Leader LeaderEpoch
+		Marks Member Members Metadata Name NeedsAdd Offer Offset OnlyForward Owned Partition Partitions Pattern Producer Progress Protocol ProtocolType Protocols Rack Reader RebalanceTimeout Serial SessionTimeout Shard
+		SkipAssignment SlowToSettle Stable State TakesOffer Target Topic Topics TransactionalID Type Unawaited Unproved Unstable Wearies`
 	if got := slices.Sorted(maps.Keys(names)); !slices.Equal(got, strings.Fields(known)) {
 		t.Errorf("the fields are %s", strings.Join(got, " "))
 	}

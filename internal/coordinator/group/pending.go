@@ -22,6 +22,8 @@ type PendRequest struct {
 	From     Identity
 	Producer part.Producer
 	Commits  []Commit
+	// NeedsAdd is as in a [part.Message].
+	NeedsAdd bool `cbor:",omitempty"`
 
 	connection part.Connection
 }
@@ -49,12 +51,15 @@ func (r PendRequest) apply(m *machine, ticket shard.Ticket) error {
 	if err := g.admitCommits(transactionalCommit, r.From, r.Commits); err != nil {
 		return asProducersRefusal(err)
 	}
+	if g.forbidsRewind(r.Commits) {
+		return kerr.CoordinatorLoadInProgress
+	}
 	p := g.parts[r.Producer]
-	if p != nil && p.inherited && !p.enlisted {
-		return kerr.CoordinatorLoadInProgress // it may be an earlier transaction's, whose marker was lost
+	if p != nil && (p.ending || p.inherited && !p.enlisted) {
+		return kerr.CoordinatorLoadInProgress // it may be an earlier transaction's, whose marker is yet to come or was lost
 	}
 	if p == nil {
-		if p = g.openPart(r.Producer); p == nil {
+		if p = g.openPart(r.Producer, r.NeedsAdd); p == nil {
 			return g.noRoom(kerr.InvalidCommitOffsetSize)
 		}
 	}
@@ -84,13 +89,14 @@ func asProducersRefusal(err error) error {
 }
 
 // openPart returns nil if there is no room for one.
-func (g *group) openPart(producer part.Producer) *openPart {
+func (g *group) openPart(producer part.Producer, needsAdd bool) *openPart {
 	m, value := g.machine, encodePart(producer)
 	if !g.hasRoom(shard.RecordBytes(g.name, value)) {
 		return nil
 	}
 	m.beginTerm()
 	p := g.addPart(part.Name{Place: part.Place{Group: g.name}, Opened: m.parts.term + m.parts.rise, First: m.parts.opened}, producer)
+	p.needsAdd = needsAdd
 	m.parts.opened++
 	if g.membership.empty() {
 		g.noteUse()
@@ -153,7 +159,7 @@ func (p *openPart) close(commits bool, refusal error) {
 	g, m := p.group, p.group.machine
 	for _, partition := range slices.SortedFunc(maps.Keys(p.commits), format.Partition.Compare) {
 		if c := p.commits[partition]; commits {
-			g.commits[partition] = c.Commit
+			g.commits[partition] = keptCommit{c.Commit, g.commits[partition].origin.unproved()}
 			m.state.Put(commitKey(g.name, partition), encodeCommit(c.Commit))
 			g.supersede(partition, slices.Index(g.pending[partition], c)+1)
 		} else {

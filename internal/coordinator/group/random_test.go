@@ -199,7 +199,7 @@ func (s *storm) commitOrFetch(c *stormClient, checkCommitter func(*group)) {
 	commit := Commit{Partition: payments(0), Offset: s.lastOffset}
 	await(s, c, s.coordinator().Commit(CommitRequest{Group: testGroup, From: c.Identity, Commits: []Commit{commit}}), func([]error) {
 		stored := s.storedGroup()
-		s.require(stored.commits[commit.Partition] == commit, "commit %d was acknowledged, but is not stored", commit.Offset)
+		s.require(stored.commits[commit.Partition].Commit == commit, "commit %d was acknowledged, but is not stored", commit.Offset)
 		s.require(s.isStored(c.Member), "%s committed, but is no member", c.Member)
 		checkCommitter(stored)
 		s.acked = commit.Offset

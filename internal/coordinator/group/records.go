@@ -13,7 +13,7 @@ import (
 // A recordKind is the first field of a key. The numbers are stored, and never change.
 //
 //	key                          value, after recordVersion
-//	1 group                      generation, idle since, protocol, that protocol's fields
+//	1 group                      generation, idle since, protocol, that protocol's fields; its maker, if that is known
 //	2 group, topic id, index     offset, leader epoch, metadata
 //	3 group, member              session timeout
 //	4 group, member              instance, client, timeouts, protocols, assignment; marked if it may have a revocation half done
@@ -134,7 +134,7 @@ func (m *machine) loadRecord(rawKey string, rawValue []byte) error {
 		key.Fail("no such group")
 	case kind == commitRecord:
 		p := key.Partition()
-		g.commits[p] = decodeCommit(value, p)
+		g.commits[p] = keptCommit{Commit: decodeCommit(value, p)}
 	case kind == partRecord:
 		g.loadPart(key, value)
 	case kind == pendingRecord:
@@ -159,6 +159,9 @@ func encodeGroup(g *group) []byte {
 	e.Uint(uint64(g.generation))
 	e.Uint(uint64(g.idleSince))
 	g.membership.encode(e)
+	if g.maker != "" {
+		e.Text(g.maker)
+	}
 	return e.Buf
 }
 
@@ -171,6 +174,9 @@ func decodeGroup(d *format.Decoder, g *group) {
 		g.membership = decodeConsumer(d, g)
 	default:
 		d.Fail("unknown protocol %d", protocol)
+	}
+	if d.More() {
+		g.maker = d.Text()
 	}
 }
 

@@ -34,16 +34,17 @@ type owner struct {
 // A rig is one shard's coordinator, with a chain and a clock that move only when told to.
 type rig struct {
 	owner
-	t         testing.TB
-	topics    *fakeTopics
-	stored    map[string][]byte
-	chain     *fakeChain
-	storeTime time.Time
-	skew      store.Skew
-	opens     uint32
-	sent      []part.Message
-	behind    bool
-	latency   time.Duration
+	t            testing.TB
+	topics       *fakeTopics
+	stored       map[string][]byte
+	chain        *fakeChain
+	storeTime    time.Time
+	skew         store.Skew
+	opens        uint32
+	sent         []part.Message
+	behind       bool
+	latency      time.Duration
+	hurriedUntil time.Time
 	// These are for the next owner.
 	maxBytes int
 	logger   *slog.Logger
@@ -81,7 +82,7 @@ func (r *rig) open(chain shard.Chain) owner {
 	seed := func() [32]byte { return [32]byte{byte(r.opens), byte(r.opens >> 8)} }
 	o := owner{host, NewCoordinator(host, Config{
 		Topics: r.topics, Seed: seed, Send: func(m part.Message) { r.sent = append(r.sent, m) }, Now: func() time.Time { return r.storeTime },
-		Behind: func() bool { return r.behind }, StoreLatency: func() time.Duration { return r.latency },
+		Behind: func() bool { return r.behind }, StoreLatency: func() time.Duration { return r.latency }, Hurry: func(until time.Time) { r.hurriedUntil = until },
 	})}
 	o.Open(r.shard, maps.Clone(r.stored), chain)
 	return o
@@ -209,6 +210,8 @@ func (c *fakeChain) finishAll() {
 type fakeTopics struct {
 	topics []*catalog.Topic
 	lastID format.TopicID
+	// trashed is the one deleted topic that is in the trash, or 0.
+	trashed format.TopicID
 }
 
 func (f *fakeTopics) create(name string, partitions int) *catalog.Topic {
@@ -241,8 +244,10 @@ func (f *fakeTopics) TopicByID(id format.TopicID) *catalog.Topic {
 	return f.find(func(t *catalog.Topic) bool { return t.ID == id })
 }
 
+func (f *fakeTopics) TopicTrashed(id format.TopicID) bool { return id != 0 && id == f.trashed }
+
 func (f *fakeTopics) TopicDeleted(id format.TopicID) bool {
-	return id <= f.lastID && f.TopicByID(id) == nil
+	return id <= f.lastID && f.TopicByID(id) == nil && !f.TopicTrashed(id)
 }
 
 func (f *fakeTopics) AllTopics() []*catalog.Topic         { return f.topics }

@@ -2,58 +2,13 @@ package group
 
 import (
 	"slices"
-	"time"
 
 	"github.com/twmb/franz-go/pkg/kerr"
 
 	"driftlog/internal/format"
-	"driftlog/internal/log/part"
-	"driftlog/internal/timing"
 )
 
-// This file refuses two kinds of commit that would undo a later one, and one that is for an earlier topic.
-
-// A deputy may hold a commit whose client has given up on it, and has committed again through another node.
-// So a commit is refused if one of its partitions has since had another, which reached its node later.
-// The network may have held an unawaited commit for any time. So that may not follow another connection's, nor go back from one that is forgotten.
-
-// recentCommits has how each partition's last commit came, for longer than a deputy holds a request. The older half is forgotten at once.
-type recentCommits struct {
-	recent, older map[groupPartition]part.Connection
-	turnedAt      time.Duration
-}
-
-type groupPartition struct {
-	group     string
-	partition format.Partition
-}
-
-// overtaken allows for the error in a time that has come from another node.
-func (g *group) overtaken(r datedCommit) bool {
-	return r.arrival.ID != 0 && slices.ContainsFunc(r.Commits, func(commit Commit) bool {
-		if last, known := g.machine.recentCommits.last(groupPartition{r.Group, commit.Partition}); known {
-			return last.ID != r.arrival.ID && (r.Unawaited || last.Since.Sub(r.arrival.Since) > timing.Tick)
-		}
-		return r.Unawaited && commit.Offset < g.commits[commit.Partition].Offset
-	})
-}
-
-func (rc *recentCommits) last(key groupPartition) (last part.Connection, known bool) {
-	if last, known = rc.recent[key]; !known {
-		last, known = rc.older[key]
-	}
-	return last, known
-}
-
-func (rc *recentCommits) note(r datedCommit, p format.Partition, now time.Duration) {
-	if r.arrival.ID == 0 {
-		return
-	}
-	if rc.recent == nil || now-rc.turnedAt > 2*timing.Request {
-		rc.recent, rc.older, rc.turnedAt = map[groupPartition]part.Connection{}, rc.recent, now
-	}
-	rc.recent[groupPartition{r.Group, p}] = r.arrival
-}
+// This file refuses a commit of events that its member should not have been given, and one that is for an earlier topic.
 
 // A member whose partitions are revoked before it has settled may go on fetching them (settling.go). When one comes back to it, its application
 // can be given those old events. So that member may move back only its own commits, until it leaves or the shard has another owner.

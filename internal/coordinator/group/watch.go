@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"driftlog/internal/coordinator/deputy"
 	"driftlog/internal/format"
 	"driftlog/internal/log/chain"
 )
@@ -13,8 +14,8 @@ import (
 // dead member for ever. Three rules keep that cheap, and fair to the living. See journal/sessions.md.
 //
 //  1. A session's deadline is stored only while its member is silent, so a healthy group writes nothing.
-//  2. A member that this owner has never heard may still be waiting on the last one. Past its
-//     deadline it keeps its place until someone else reaches this owner and asks about the group.
+//  2. A member may be waiting on a frozen node: the last owner, if this one has never heard it, or a deputy that has fallen
+//     silent. Past its deadline it keeps its place until someone else reaches this owner and asks about the group.
 //  3. If that is a member which was long out of touch too, the others get a moment to follow it.
 
 const (
@@ -69,6 +70,8 @@ type watch struct {
 	settling
 	// unheard says that no request of the member's has reached this owner.
 	unheard bool
+	// deputySilence is that of the node that passed its last request on, if one did.
+	deputySilence *deputy.Silence
 	// ownCommits is nil unless it has lost partitions before it had settled: see stale_commits.go.
 	ownCommits map[format.Partition]int64
 }
@@ -150,12 +153,14 @@ func (w *watch) over(t timer) bool {
 	if !t.running() || !g.passed(t.due) {
 		return false
 	}
-	if !w.unheard || g.asked || g.membership.waiting() {
+	if !w.mayBeStranded() || g.asked || g.membership.waiting() {
 		return true
 	}
 	g.overdue = true
 	return g.passed(t.due + maxOverdue)
 }
+
+func (w *watch) mayBeStranded() bool { return w.unheard || w.deputySilence.Long() }
 
 func (w *watch) extend(t *timer) {
 	if soon := w.group.machine.now + quietTime; t.running() && !t.extended && t.due < soon {
@@ -170,8 +175,11 @@ func (m *machine) hear(name, member string) {
 	if g == nil {
 		return
 	}
-	if w := g.watches[member]; w != nil && w.unheard {
-		w.turnUp()
+	if w := g.watches[member]; w != nil {
+		if w.mayBeStranded() {
+			w.turnUp()
+		}
+		w.deputySilence = m.deputySilence
 	}
 	if g.overdue {
 		g.overdue, g.asked = false, true
@@ -186,7 +194,7 @@ func (w *watch) turnUp() {
 	if w.silence() >= w.sessionTimeout/2 && g.machine.now >= g.nextExtension {
 		g.nextExtension, g.machine.noteDue = g.machine.now+noteInterval, true
 		for _, other := range g.watches {
-			if other.unheard {
+			if other.mayBeStranded() {
 				other.extend(&other.session)
 				other.extend(&other.task)
 			}

@@ -147,6 +147,7 @@ type contents struct {
 	baseOpenings int64
 	// shareBytes is how far it may grow with an even share of what the node has to spare.
 	shareBytes int
+	largest    largest
 	// backlog is the host's uncommitted records, as a part of [Config.MaxBytes] and as of the request at hand.
 	backlog float64
 	// putOff says that [State.MayGrowNow] has said no, during the request at hand.

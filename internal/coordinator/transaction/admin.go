@@ -31,6 +31,8 @@ type Description struct {
 	Partitions []format.Partition
 	// HasOffsets says that some group has such a part too.
 	HasOffsets bool
+	// MayBeSendingOffsets says that the producer has added a group, or has had a transaction timed out, and has done nothing since to show that it got further.
+	MayBeSendingOffsets bool
 }
 
 // A ListRequest lists a shard's ids. Its answer is a []Listing, by name. An empty filter passes all.
@@ -66,7 +68,10 @@ func (r DescribeRequest) apply(m *machine, ticket shard.Ticket, _ part.Connectio
 	} else if t.stateUnknown() {
 		return kerr.CoordinatorLoadInProgress
 	}
-	description := Description{Listing: t.listing(), Timeout: t.timeout}
+	description := Description{Listing: t.listing(), Timeout: t.timeout, MayBeSendingOffsets: t.last == fenced && t.lastEpoch == t.previous}
+	for p := range t.added {
+		description.MayBeSendingOffsets = description.MayBeSendingOffsets || p.IsGroup()
+	}
 	for _, e := range t.shownParts() {
 		if e.name.IsGroup() {
 			description.HasOffsets = true

@@ -1,10 +1,7 @@
 package transaction
 
 import (
-	"cmp"
-	"context"
 	"crypto/rand"
-	"slices"
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kerr"
@@ -31,6 +28,8 @@ type Config struct {
 	Deputy *deputy.Router
 	// Lists says which shards are in [Coordinator.List]. The default is those that are open.
 	Lists shard.Lister
+	// WriteVersion is the cluster's. Without it, no id has a maker.
+	WriteVersion func() format.Version
 }
 
 // A Coordinator serves every transactional id: from its shard if that is open on this node, and otherwise as
@@ -109,17 +108,6 @@ func (c *Coordinator) Describe(r DescribeRequest) shard.Pending[Description] {
 	return ask[Description](c, format.ShardOf(r.ID), describeKind, r)
 }
 
-// List returns the ids of the shards that this node lists, by name.
-func (c *Coordinator) List(ctx context.Context, from shard.Repeater, r ListRequest) (all []Listing, err error) {
-	err = c.config.Lists(ctx, from, func(ids []format.Shard) error {
-		lists, err := shard.AskEach(ctx, ids, func(id format.Shard) shard.Pending[[]Listing] { return ask[[]Listing](c, id, listKind, r) })
-		all = slices.Concat(lists...)
-		return err
-	})
-	slices.SortFunc(all, func(a, b Listing) int { return cmp.Compare(a.ID, b.ID) })
-	return all, err
-}
-
 // Hear takes messages from parts' owners, for ids of one shard. They are dropped unless that is open here.
 func (c *Coordinator) Hear(id format.Shard, messages ...part.Message) {
 	c.machines.Tell(id, func(m *machine) {
@@ -144,6 +132,7 @@ func askHere[Answer any](c *Coordinator, id format.Shard, request Request) shard
 			}
 			return kerr.NotCoordinator
 		}
+		m.caller = c.origin.Maker(c.config.WriteVersion)
 		return request.apply(m, ticket, c.origin.Connection)
 	})
 }

@@ -14,7 +14,7 @@
 // transactions look alike, and three more rules keep a late request of one out of the next:
 //
 //   - EndTxn must come on the connection that carried the last one, or on one that was made since.
-//   - A part is enlisted only from a place that its transaction has added, and an outcome stands until one has been added.
+//   - A part is enlisted only from a place that its transaction has added, in an epoch's first one too. An outcome stands until one has been added.
 //   - After an abort, or a commit that lacks a part, no place is added until it has been swept.
 //
 // Everything but waiting requests is in the records, so a takeover or a move aborts nothing. Errors are Kafka's own.

@@ -47,6 +47,8 @@ type machine struct {
 	busy map[string]*id
 	// idBytes is what the ids' own records are charged.
 	idBytes int
+	// caller is the maker of any id that the request at hand begins.
+	caller string
 
 	// now is this owner's ticks, without its pauses. The next owner carries a deadline over by the store's clock.
 	now time.Duration
@@ -88,6 +90,7 @@ const (
 type id struct {
 	machine *machine
 	name    string
+	maker   string // the user who first used it, if that is known
 
 	current Epoch
 	// previous is the epoch before, if the same producer may go on from it. Otherwise it is NoEpoch.
@@ -335,12 +338,21 @@ func (t *id) dismiss(which func(*waiter) bool) {
 }
 
 // hasRoom also sees that the operator is told if there is none.
-func (m *machine) hasRoom(name string, growth int) bool {
-	room := m.state.HasRoom(growth)
+func (m *machine) hasRoom(t *id, growth int) bool {
+	room := m.state.HasRoom(growth) || m.state.HasRoomBesideLargest(t.maker, shard.Resume, growth)
 	if !room {
-		m.state.NoteNoRoom(slog.String("transactional_id", name))
+		m.state.NoteNoRoom(slog.String("transactional_id", t.name))
 	}
 	return room
+}
+
+// Holdings makes the machine a [shard.Holder].
+func (m *machine) Holdings(add func(maker string, bytes int)) {
+	for key, bytes := range m.state.Charges {
+		if t := m.ids[shard.NameIn(key)]; t != nil {
+			add(t.maker, bytes)
+		}
+	}
 }
 
 func minutes(t time.Time) int64 { return max(t.Unix()/60, 0) }

@@ -13,7 +13,7 @@ import (
 // A key begins with its kind. The numbers are stored, and never change.
 //
 //	key             value, after recordVersion
-//	16 id           epochs, last outcome, serial, timeout, last use, whether it is tainted, is doomed or has moved on
+//	16 id           epochs, last outcome, serial, timeout, last use, whether it is tainted, is doomed or has moved on; its maker, if that is known
 //	17 id, part     epoch, serial, term, when it was enlisted and how long it has run, its outcome if that is an abort
 //	17 id, place    the same, under a placeholder's name: the place has been added
 //	18 id, place    nothing: the place has been swept
@@ -108,6 +108,9 @@ func (t *id) save() {
 	}
 	e.Uint(use)
 	e.Bool(t.tainted)
+	if t.maker != "" {
+		e.Text(t.maker)
+	}
 	t.put(e.Buf)
 }
 
@@ -123,6 +126,9 @@ func (t *id) load(d *format.Decoder) {
 	t.timeout, t.usedAt, t.tainted = time.Duration(d.Uint31())*time.Millisecond, d.Uint62(), d.Bool()
 	t.addsUnknown, t.doomed, t.movedOn = t.usedAt&recordsAdds == 0, t.usedAt&isDoomed != 0, t.usedAt&hasMovedOn != 0
 	t.usedAt &^= recordsAdds | isDoomed | hasMovedOn
+	if d.More() {
+		t.maker = d.Text()
+	}
 }
 
 func (t *id) savePart(e *enlistment) { t.machine.state.Put(t.partKey(e.name), encodePart(e)) }
@@ -137,13 +143,18 @@ func encodePart(p *enlistment) []byte {
 	return e.Buf
 }
 
-// loadPart gives an open part what is left of its time by the store's clock, or else by its owners' count.
-func (t *id) loadPart(name part.Name, d *format.Decoder) {
+func decodePart(name part.Name, d *format.Decoder) *enlistment {
 	e := &enlistment{
 		name: name, epoch: decodeEpoch(d), serial: d.Uint62(), term: part.Term(d.Uint31()), since: d.Uint62(),
 		outcome: outcome(d.UintUpTo(uint64(fenced))), stored: true,
 	}
 	e.since, e.ran = e.since&(1<<dateBits-1), time.Duration(e.since>>dateBits)*ranGrain
+	return e
+}
+
+// loadPart gives an open part what is left of its time by the store's clock, or else by its owners' count.
+func (t *id) loadPart(name part.Name, d *format.Decoder) {
+	e := decodePart(name, d)
 	switch m := t.machine; {
 	case e.outcome != undecided:
 	case e.serial < t.serial:

@@ -48,11 +48,12 @@ func (r InitRequest) apply(m *machine, ticket shard.Ticket, on part.Connection) 
 		return kerr.CoordinatorLoadInProgress
 	case t == nil:
 		// Ids leave free as much as they take, in the shard and on its node.
-		if !m.state.HasShare(m.idBytes + idOverheadBytes + len(r.ID)) {
+		if growth := idOverheadBytes + len(r.ID); !m.state.HasShare(m.idBytes+growth) && !m.state.HasRoomBesideLargest(m.caller, shard.Start, growth) {
 			m.state.NoteNoRoom(slog.String("transactional_id", r.ID))
 			return kerr.CoordinatorLoadInProgress
 		}
 		t = m.add(r.ID)
+		t.maker = m.caller
 		t.current, t.timeout = Epoch{r.Spare, 0}, r.Timeout
 	case r.From == NoEpoch && on.ID != 0 && !t.initGate.Admits(on): // it may be a late copy, which would fence its own producer
 		return deputy.ErrOldConnection
@@ -130,6 +131,9 @@ func (r EndRequest) apply(m *machine, ticket shard.Ticket, on part.Connection) e
 	case !r.OwnEpoch && !r.SentOnce && !t.gate.Pass(on, m.config.Now()):
 		return deputy.ErrOldConnection
 	case r.OwnEpoch:
+		if r.Commit {
+			t.announceEnd()
+		}
 		t.end(wish)
 		t.raiseEpoch()
 		t.rollOver(r.Spare)

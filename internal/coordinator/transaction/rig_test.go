@@ -74,6 +74,8 @@ type rig struct {
 	now     time.Time
 	sent    []part.Message
 	deleted format.TopicID
+	// endings are kept apart from the rest that is sent, since they alone precede their record.
+	endings []part.Name
 	// doubt says that the store's time is not known.
 	doubt bool
 	skew  store.Skew
@@ -89,6 +91,14 @@ func newRig(t testing.TB) *rig {
 	r.takeOver()
 	r.connect()
 	return r
+}
+
+func (r *rig) send(m part.Message) {
+	if m.Kind == part.Ending {
+		r.endings = append(r.endings, m.Part)
+	} else {
+		r.sent = append(r.sent, m)
+	}
 }
 
 func (r *rig) next() int64 {
@@ -115,7 +125,7 @@ func (r *rig) takeOver() (zombie owner) {
 		MaxBytes:  r.maxBytes, Logger: slog.New(slog.DiscardHandler),
 	})
 	r.owner = owner{NewCoordinator(host, Config{
-		Send: func(m part.Message) { r.sent = append(r.sent, m) }, Now: func() time.Time { return r.now },
+		Send: r.send, Now: func() time.Time { return r.now },
 		Seed: func() [32]byte { return [32]byte{byte(r.next())} }, TopicDeleted: func(id format.TopicID) bool { return id == r.deleted },
 	}), host, &fakeChain{stored: r.stored}}
 	if host.Open(home, maps.Clone(r.stored), r.chain); !host.IsOpen(home) {

@@ -24,3 +24,28 @@ func TestAProducerThatAsksForNoEpochGoesOnOnceItHasAbortedWhatTimedOut(t *testin
 		t.Fatal(err)
 	}
 }
+
+func TestAProducerMayBeSendingOffsetsFromItsAddUntilItIsHeardToGetFurther(t *testing.T) {
+	r := newRig(t)
+	want := func(when string, may bool) {
+		if got := answer(r, r.Describe(DescribeRequest{ID: r.listing().ID})).MayBeSendingOffsets; got != may {
+			t.Errorf("%s: %v", when, got)
+		}
+	}
+	offsets := part.Name{Place: part.Place{Group: "readers"}}
+	p := r.start()
+	want("at its start", false)
+	r.enlist(p, a)
+	want("with only a partition", false)
+	answer(r, r.add(p, offsets))
+	want("with a group", true)
+	r.takeOver()
+	want("at the next owner", true)
+	r.pass(timeout)
+	r.wantSent(part.Check, a)
+	r.say(part.Open, p, a)
+	r.finish(part.Abort, p, a)
+	want("after its timeout", true)
+	r.start()
+	want("once another has started", false)
+}

@@ -45,6 +45,9 @@ const (
 	// maxProduceEntries is what any node takes at once. One with more memory takes more: see 00_produce_decode.go.
 	maxProduceEntries = 1 << 15
 
+	// maxInflatedAtOnce is the most batches that a request may have, if any is to be decompressed while other connections wait to be read.
+	maxInflatedAtOnce = 8
+
 	// A timeout that is too short for any append is meant for replication, and not for the client's own wait.
 	leastPatience = 500 * time.Millisecond
 	// maxInflating is long after a request's answer was due. It holds its memory meanwhile, and a few bytes can take long to decompress.
@@ -52,11 +55,12 @@ const (
 )
 
 var (
-	errBadAcks       = compat.Refuse(kerr.InvalidRequiredAcks.Code, "acks must be 0, 1 or all")
-	errZstdTooEarly  = compat.Refuse(kerr.UnsupportedCompressionType.Code, "zstd needs Produce v7 or later")
-	errNoKey         = compat.Refuse(kerr.InvalidRecord.Code, "every event of a compacted topic needs a key")
-	errNotIdempotent = compat.Refuse(kerr.InvalidRecord.Code, "this topic has require.idempotence=true: turn idempotence on in the producer")
-	errOutstayed     = errors.New("the request's batches take too long to decompress: send this one again")
+	errBadAcks        = compat.Refuse(kerr.InvalidRequiredAcks.Code, "acks must be 0, 1 or all")
+	errZstdTooEarly   = compat.Refuse(kerr.UnsupportedCompressionType.Code, "zstd needs Produce v7 or later")
+	errNoKey          = compat.Refuse(kerr.InvalidRecord.Code, "every event of a compacted topic needs a key")
+	errNotIdempotent  = compat.Refuse(kerr.InvalidRecord.Code, "this topic has require.idempotence=true: turn idempotence on in the producer")
+	errPlainInCluster = compat.Refuse(kerr.InvalidRecord.Code, "this cluster has require.idempotence=true: turn idempotence on in the producer")
+	errOutstayed      = errors.New("the request's batches take too long to decompress: send this one again")
 )
 
 // A produce is a Produce request. It lives until the lanes have returned all its batches, which
@@ -76,6 +80,8 @@ type produce struct {
 	client compat.Produce
 	route  steer.ProduceRoute
 
+	// inflated are the compressed batches that were examined before the request was started.
+	inflated  []batch.Examined
 	appends   []lane.Append
 	undecided atomic.Int32 // how many of them
 	room      int32        // for entries, if that has been awaited
@@ -107,7 +113,17 @@ func (c *call) Ready() bool {
 		return false
 	}
 	c.decoded = producePool.Get().(*produce)
-	return c.decoded.decode(c, body) == nil && !c.decoded.mayWait(c.conn.server) && !c.decoded.mayBeRedealt(c)
+	return c.decoded.decode(c, body) == nil && !c.decoded.mayWait(c.conn.server, c.decoded.inflateAtOnce) && !c.decoded.mayBeRedealt(c)
+}
+
+// inflateAtOnce reports false if a compressed batch needs a turn. Most hold an event or two, which cost less than a goroutine would.
+func (p *produce) inflateAtOnce(records []byte) bool {
+	if len(p.partitions) > maxInflatedAtOnce { // known before the first, or those would be decompressed twice
+		return false
+	}
+	examined, ok := batch.ExamineSmall(records)
+	p.inflated = append(p.inflated, examined)
+	return ok
 }
 
 func (p *produce) submitAtOnce(c *call) {
@@ -133,10 +149,13 @@ func (s *Server) startProduce(c *call, body []byte) error {
 		}
 	}
 	finder := c.conn.cachedTopicFinder(auth.Write)
-	if p.compared = p.mayBeRedealt(c); p.mayWait(s) {
+	if p.compared = p.mayBeRedealt(c); p.mayWait(s, func([]byte) bool { return false }) {
 		ctx, cancel := c.conn.storeContext()
 		defer cancel()
 		finder.ctx, finder.refreshed = ctx, false
+		if id, is := p.unknownProducer(s); is {
+			s.backend.BoundIDs.LearnOwner(ctx, id)
+		}
 	}
 	p.submit(c, &finder)
 	return nil
@@ -154,18 +173,19 @@ func (p *produce) ReleaseReply() {
 	}
 }
 
-// mayWait reports whether the request needs the catalog refreshed, or a turn to decompress or compress.
-func (p *produce) mayWait(s *Server) bool {
+// mayWait reports whether the request needs the catalog refreshed, a producer id's owner, or a turn to decompress or compress.
+func (p *produce) mayWait(s *Server, inflate func(records []byte) bool) bool {
 	for ref, partitions := range p.eachTopic {
 		topic := s.cachedTopic(*ref)
 		for i := range partitions {
 			b := batch.First(partitions[i].Records)
-			if !hasPartition(topic, partitions[i].Index) || b != nil && (b.Codec() != batch.Uncompressed || recompresses(topic, b)) {
+			if !hasPartition(topic, partitions[i].Index) || b != nil && (mismatchesImport(topic, b) || p.needsTurn(s, topic, b, partitions[i].Records, inflate)) {
 				return true
 			}
 		}
 	}
-	return false
+	_, unknown := p.unknownProducer(s)
+	return unknown
 }
 
 // submit appends every batch that is fit for the log. The reply is encoded once the last of them is Done.
@@ -178,7 +198,7 @@ func (p *produce) submit(c *call, finder *topicFinder) {
 			partition.Refused = forbidden
 		} else if topic, code := finder.topicWith(*partition.Topic, partition.Index); topic == nil {
 			partition.Refused = p.client.TopicMissing(&partition.Attempt, topicError(code))
-		} else if partition.Refused = p.accept(partition, topic); partition.Append == nil {
+		} else if partition.Refused = p.accept(partition, topic, finder); partition.Append == nil {
 			p.noteRefusal(&partition.Attempt)
 		}
 	}
@@ -212,30 +232,41 @@ func (p *produce) begin(c *call) {
 		}
 	}
 	p.client = compat.Produce{Request: c.request(), Acks: p.Acks, Transactional: p.transactionalID != "", Batches: p}
-	p.route = steer.ProduceRoute{Produce: &p.client, Pause: c.conn.pause}
+	p.route = steer.ProduceRoute{Produce: &p.client, Pause: c.conn.pause, Timeout: time.Duration(p.TimeoutMillis) * time.Millisecond}
 	p.connected = c.conn.transactingSince
 	p.client.Begin()
 }
 
 // accept adds a batch to the request's appends, or says why not. It does both for an idempotent batch that the topic's
 // settings forbid, since earlier settings may have let it in, and then its retry must get its offset.
-func (p *produce) accept(partition *producePartition, topic *catalog.Topic) error {
+func (p *produce) accept(partition *producePartition, topic *catalog.Topic, finder *topicFinder) error {
 	try := &partition.Attempt
 	try.Partition = format.Partition{Topic: topic.ID, Index: try.Index}
+	p.conn.server.usage.topics.Of(topic.Name).Produced.Add(int64(len(try.Records)))
 	if err := p.mayExamine(try, topic); err != nil {
 		return err
 	}
-	valid, digest, contents, err := batch.Examine(try.Records, len(try.Records))
+	if b := batch.First(try.Records); b != nil && (topic.Settings.Importing || b.Positioned()) {
+		return p.acceptImported(partition, topic, finder)
+	}
+	valid, digest, contents, err := p.examine(try.Records)
 	if err != nil {
 		return err
 	}
+	p.conn.profile.noteBatch(valid)
 	if err := p.checkKind(valid, topic); err != nil {
+		return err
+	}
+	if err := p.checkOwner(valid); err != nil {
 		return err
 	}
 	if err := p.admit(try, valid); err != nil {
 		return err
 	}
 
+	if valid.Idempotent() {
+		p.conn.noteProducerID(valid.ProducerID())
+	}
 	partition.keyless = contents.Keyless
 	a := lane.Append{Partition: try.Partition, Digest: digest, Waiter: partition}
 	if a.Batch, err = p.applySettings(valid, contents, topic); err != nil {
@@ -251,6 +282,15 @@ func (p *produce) accept(partition *producePartition, topic *catalog.Topic) erro
 		p.joinTransaction(try.Append)
 	}
 	return err
+}
+
+func (p *produce) examine(records []byte) (valid batch.Batch, digest uint32, _ batch.Contents, _ error) {
+	for _, known := range p.inflated {
+		if len(known.Batch) == len(records) && &known.Batch[0] == &records[0] {
+			return known.Batch, known.Digest, known.Contents, nil
+		}
+	}
+	return batch.Examine(records, len(records))
 }
 
 func (p *produce) mayExamine(try *compat.Attempt, topic *catalog.Topic) error {
@@ -269,8 +309,12 @@ func (p *produce) checkKind(b batch.Batch, topic *catalog.Topic) error {
 	switch {
 	case b.Transactional() != (p.transactionalID != ""):
 		return errHalfTransactional
+	case b.Imported():
+		return errImportedMark
 	case topic.Settings.RequiresIdempotence && !b.Idempotent():
 		return errNotIdempotent
+	case !b.Idempotent() && p.conn.server.backend.Topics.ClusterSettings().RequiresIdempotence:
+		return errPlainInCluster
 	case b.Codec() == batch.Zstd && p.call.version < wire.ProduceZstdVersion:
 		return errZstdTooEarly
 	}
@@ -302,15 +346,18 @@ func (c *call) unfitToAppend() error {
 // applySettings returns the batch as its topic stores it.
 func (p *produce) applySettings(b batch.Batch, contents batch.Contents, topic *catalog.Topic) (batch.Batch, error) {
 	switch {
+	case p.conn.isRefused():
+		p.conn.noteRefused(auth.Write, auth.Topic(topic.Name))
+		return nil, errRefusedRelease
 	case len(b) > topic.Settings.MaxBatchBytes:
 		return nil, batch.TooLarge(len(b), topic.Settings.MaxBatchBytes)
 	case contents.Keyless && topic.Settings.Cleaning.On:
 		return nil, errNoKey
 	}
-	if err := topic.Settings.CheckRecords(contents, time.Now); err != nil || !topic.Settings.RewritesBatches() {
+	if err := topic.Settings.CheckRecords(contents, time.Now); err != nil {
 		return b, err
 	}
-	return p.rewrite(b, topic)
+	return p.rewrite(b, contents, topic)
 }
 
 func (p *produce) noteRefusal(try *compat.Attempt) {
@@ -318,7 +365,7 @@ func (p *produce) noteRefusal(try *compat.Attempt) {
 	if err == steer.ErrStaleMetadata {
 		p.conn.server.metrics.nudgedProducers.Inc()
 	}
-	p.client.NoteRefusal(try, err == errNoRoom || err == errOutstayed || err == steer.ErrOldAppend || err == errInDoubt)
+	p.client.NoteRefusal(try, err == errNoRoom || err == errOutstayed || err == steer.ErrOldAppend || err == errInDoubt || err == errOwnerUnknown)
 }
 
 // refuseAll takes back the appends so far.
@@ -406,6 +453,11 @@ func (p *produce) finish() {
 
 // release lets the reply go.
 func (p *produce) release() {
+	if p.route.Resets && p.conn.served.Load() {
+		p.conn.Reset("no way to an owner")
+	} else if !p.storedNothing() {
+		raise(&p.conn.served)
+	}
 	p.promise.Keep(p.storedNothing())
 	p.client.Finish()
 	p.route.End() // if the connection has closed, no reply was encoded
@@ -418,7 +470,8 @@ func (p *produce) recycle() {
 	}
 	clear(p.partitions)
 	clear(p.appends)
-	*p = produce{ProduceRequest: p.Emptied(), partitions: p.partitions[:0], appends: p.appends[:0]}
+	clear(p.inflated)
+	*p = produce{ProduceRequest: p.Emptied(), inflated: p.inflated[:0], partitions: p.partitions[:0], appends: p.appends[:0]}
 	producePool.Put(p)
 }
 
@@ -435,7 +488,7 @@ func (p *produce) forbidden() error {
 	case id == "":
 	case len(id) > part.MaxIDBytes:
 		return errLongID
-	case !p.call.caller().Allows(auth.Write, auth.TransactionalID(id)):
+	case !p.call.caller().Authorize(auth.Write, auth.TransactionalID(id)):
 		return errPartDenied
 	case p.Acks == 0:
 		return errUnackedPart

@@ -90,6 +90,7 @@ func TestEveryAnswerToAnAppendClaimsOnlyWhatIsKnown(t *testing.T) {
 		lane.ErrOutOfOrder:       never,
 		lane.ErrTooLate:          never,
 		lane.ErrOldProducerEpoch: never,
+		lane.ErrNotAdded:         never,
 		lane.ErrPlainInPart:      never,
 		lane.ErrOutOfRange:       never,
 		lane.ErrNoRetry:          never,

@@ -167,7 +167,7 @@ func (c *call) Abridge(frame *io.LimitedReader) (request []byte, err error) {
 
 func (c *conn) refuseLeftOut(topic *catalog.Topic, bytes int) error {
 	switch limit := c.server.transport.MaxCost(); {
-	case bytes > topic.Settings.MaxBatchBytes:
+	case bytes > topic.Settings.MaxBatchBytes && !topic.Settings.Importing:
 		return batch.TooLarge(bytes, topic.Settings.MaxBatchBytes)
 	case bytes > limit:
 		c.server.transport.Warn("refusing a batch that is too large for this node's memory: raise --memory, or lower the topic's max.message.bytes",

@@ -9,6 +9,7 @@ import (
 	"driftlog/internal/kafka/compat"
 	"driftlog/internal/kafka/transport"
 	"driftlog/internal/kafka/wire"
+	"driftlog/internal/timing"
 )
 
 // This file answers a Produce request, once its appends are decided or it is overdue.
@@ -25,10 +26,10 @@ func (p *produce) EncodeReply(on transport.Occasion) (sendAt instant, last bool)
 	if verdict.CloseGap > 0 {
 		p.conn.EndApart(verdict.CloseGap)
 	}
-	throttle := max(s.transport.ThrottleTime(patienceOf(p.Acks, p.TimeoutMillis)), verdict.Throttle, p.route.End())
+	throttle := s.transport.ThrottleTime(on, patienceOf(p.Acks, p.TimeoutMillis), max(verdict.Throttle, p.route.End(), p.conn.quotaWait(p.client.Key)))
 	if sendAt = on.Now; !verdict.Failed {
-		// A client that is asked to wait gains nothing from spaced acks, and each would be a write of its own.
-		if p.Acks != 0 && throttle == 0 {
+		// A client that is asked to wait, or whose next request will queue, gains nothing from spaced acks, and each would be a write of its own.
+		if p.Acks != 0 && throttle == 0 && s.transport.Backlog() < timing.Tick {
 			sendAt = p.pace(on)
 		}
 		s.metrics.ackSeconds.Observe((sendAt - p.call.Arrived()).Seconds())
@@ -38,6 +39,12 @@ func (p *produce) EncodeReply(on transport.Occasion) (sendAt instant, last bool)
 	}
 	// A closed connection is all that can tell a producer that wants no acks to look for the owner again.
 	return sendAt, verdict.Last || verdict.Failed && p.Acks == 0
+}
+
+// MayWait makes it [transport.PatientWork]. A client still hears at the usual time that the store cannot be reached.
+func (p *produce) MayWait(waited time.Duration) bool {
+	s := p.conn.server
+	return p.route.AwaitedOwner.Load() && waited < timing.Patience && s.backend.Routes.Forwards() && !s.config.Doors.StoreSilent()
 }
 
 func (s *Server) takesAppends(p format.Partition) bool {
@@ -51,17 +58,11 @@ func (s *Server) countRefusal(code int16) {
 // pace returns when to send an ack. It also helps a producer that is held back by its limit on requests in flight.
 func (p *produce) pace(on transport.Occasion) instant {
 	sendAt, use := p.client.Pace(p.appends, on.Places, on.Now)
-	if use.Acks == 0 {
-		return sendAt
+	if use.Acks > 0 && p.conn.route.Widen(p.client.Request, use, on.Now) {
+		p.conn.server.config.Logger.Info("giving a busy producer more connections", "client_id", shorten(p.client.ClientID), "address", p.conn.Host())
 	}
-	logger := p.conn.server.config.Logger
-	wide, asked := p.conn.route.Widen(p.client.Request, use, on.Now)
-	if asked {
-		logger.Info("giving a busy producer more connections", "client_id", shorten(p.client.ClientID), "address", p.conn.Host())
-	}
-	if advice, largest := p.client.Advice(use, wide); advice != "" {
-		logger.Warn("a producer is held back by its five requests in flight: "+advice,
-			"client_id", shorten(p.client.ClientID), "address", p.conn.Host(), "largest_batch_bytes", largest)
+	if h := p.client.HeldBack(use, on.Now); h.Waited > 0 {
+		p.noteHeldBack(h)
 	}
 	return sendAt
 }

@@ -3,6 +3,7 @@ package api
 import (
 	"cmp"
 	"context"
+	"errors"
 	"time"
 
 	"driftlog/internal/batch"
@@ -12,7 +13,7 @@ import (
 )
 
 // A topic may ask for its batches to be changed. The node that a producer talks to recompresses them, so that work
-// is spread over a crew. The time of an append is left to the owner, so that it rises with the offsets.
+// is spread over a crew. Small ones go to the owner uncompressed, to be merged. The time of an append is left to the owner, so that it rises with the offsets.
 
 const (
 	// originalWait bounds how long a retry's ack waits for its original to be read.
@@ -20,25 +21,49 @@ const (
 	noAppendTime = -1
 )
 
-func recompresses(topic *catalog.Topic, b batch.Batch) bool {
-	return topic.Settings.Recompress && b.Codec() != topic.Settings.Codec
+func (s *Server) compressionOf(topic *catalog.Topic) (catalog.Compression, batch.Merging) {
+	return s.backend.Topics.ClusterSettings().CompressionOf(topic)
 }
 
-func storesZstd(topic *catalog.Topic) bool {
-	return topic.Settings.Recompress && topic.Settings.Codec == batch.Zstd
+func (s *Server) storesZstd(topic *catalog.Topic) bool {
+	compression, _ := s.compressionOf(topic)
+	return compression.Codec == batch.Zstd
+}
+
+// needsTurn reports whether a batch, which its records begin with, has to wait for a turn to be decompressed or compressed.
+func (p *produce) needsTurn(s *Server, topic *catalog.Topic, b batch.Batch, records []byte, inflate func(records []byte) bool) bool {
+	compression, merging := s.compressionOf(topic)
+	recompresses, plainBytes := compression.Recompress && b.Codec() != compression.Codec, len(b)
+	if b.Codec() != batch.Uncompressed {
+		if recompresses && !merging.Takes(b, plainBytes) || !inflate(records) {
+			return true
+		}
+		plainBytes = p.inflated[len(p.inflated)-1].Contents.PlainBytes
+	}
+	return recompresses && !merging.Takes(b, plainBytes)
 }
 
 // rewrite makes a valid batch what its topic asks for.
-func (p *produce) rewrite(b batch.Batch, topic *catalog.Topic) (_ batch.Batch, err error) {
-	if recompresses(topic, b) {
+func (p *produce) rewrite(b batch.Batch, contents batch.Contents, topic *catalog.Topic) (_ batch.Batch, err error) {
+	compression, merging := p.conn.server.compressionOf(topic)
+	toBeMerged := merging.Takes(b, contents.PlainBytes)
+	if toBeMerged {
+		compression.Codec = batch.Uncompressed
+	}
+	if compression.Recompress && b.Codec() != compression.Codec {
 		// A small request can inflate to any size. What there is no memory for now is sent again, as in 00_produce_decode.go.
-		if !p.outOfMemory {
-			if b, err = batch.Recompress(b, topic.Settings.Codec, topic.Settings.Levels, min(topic.Settings.MaxBatchBytes, p.conn.server.transport.MaxCost()/4)); err != nil {
-				return nil, err
-			}
-			p.outOfMemory = !p.call.ChargeBesideFrame(cap(b))
+		switch {
+		case p.outOfMemory:
+			return nil, errNoRoom
+		case toBeMerged:
+			b, err = batch.Inflate(b, contents.PlainBytes)
+		default:
+			b, err = batch.Recompress(b, compression.Codec, topic.Settings.Levels, min(topic.Settings.MaxBatchBytes, p.conn.server.transport.MaxCost()/4))
 		}
-		if p.outOfMemory {
+		if err != nil {
+			return nil, err
+		}
+		if p.outOfMemory = !p.call.ChargeBesideFrame(cap(b)); p.outOfMemory {
 			return nil, errNoRoom
 		}
 	}
@@ -69,8 +94,11 @@ func (p *produce) findOriginalTimes() {
 func (c *conn) appendTimeAt(ctx context.Context, partition format.Partition, offset int64, count int32) int64 {
 	for ctx.Err() == nil {
 		reads := []lane.Read{{Partition: partition, LeaderEpoch: lane.AnyLeaderEpoch, Offset: offset, MaxBytes: 1, Consumer: c.id}}
-		changed := c.server.backend.Reader.Read(ctx, reads, 1)
-		if reads[0].Err != nil {
+		changed := c.server.backend.Reader.Read(ctx, reads, 1).Changed
+		if gone := reads[0].Start - offset; errors.Is(reads[0].Err, lane.ErrOutOfRange) && gone > 0 && gone < int64(count) {
+			offset, count = reads[0].Start, count-int32(gone) // the rest of its events have the same time
+			continue
+		} else if reads[0].Err != nil {
 			break
 		}
 		if len(reads[0].Batches) > 0 {

@@ -34,6 +34,32 @@ func TestABatchIsHeldToTheTopicsLimitAsItIsStored(t *testing.T) {
 	})
 }
 
+func TestOnlyABatchThatCanBeMergedGoesToItsOwnerUncompressed(t *testing.T) {
+	for name, c := range map[string]struct {
+		setting [2]string
+		sent    []byte
+		want    batch.Codec
+	}{
+		"small":                    {sent: eventOf(1000), want: batch.Uncompressed},
+		"small and compressed":     {sent: zstdOf(1000), want: batch.Uncompressed},
+		"large":                    {sent: eventOf(20_000), want: batch.LZ4},
+		"small until it is opened": {sent: zstdOf(20_000), want: batch.LZ4},
+		"over the limit if opened": {setting: [2]string{"max.message.bytes", "500"}, sent: zstdOf(1000), want: batch.LZ4},
+		"to be compacted":          {setting: [2]string{"cleanup.policy", "compact"}, sent: batch.OfOne([]byte("ann"), nil, 0), want: batch.LZ4},
+	} {
+		s := startTCP(t)
+		if s.setForEvents("compression.type", "lz4"); c.setting[0] != "" {
+			s.setForEvents(c.setting[0], c.setting[1])
+		}
+		expectCode(t, name, s.dial().produce(produceRequest(13, "events", c.sent))[0].ErrorCode, nil)
+		s.fake.change(func() {
+			if stored := batch.First(s.fake.logs[events(0)][0]); stored.Codec() != c.want || !stored.Intact() || stored.Digest() != batch.First(c.sent).Digest() {
+				t.Errorf("a batch that is %s has codec %d, or other events", name, stored.Codec())
+			}
+		})
+	}
+}
+
 func TestARequestThatInflatesBeyondTheNodesMemoryIsStoredInPart(t *testing.T) {
 	const memoryBytes, batches = 8 << 20, 64
 	s := startOn(t, Config{MemoryBytes: memoryBytes}, listenTCP(t))

@@ -31,7 +31,8 @@ func (f *fetch) encodeReply(code int16, session *fetchSession, incremental bool)
 	}
 	e := fetchEncoder{f.call.beginReply(), f.call.version, f.client.HidesLeaderEpochs(), f.splices}
 	e.Buf = slices.Grow(e.Buf, (len(told)+1)*usualPartitionReplyBytes)
-	e.Int32(0) // throttle time
+	f.chargeFor(told)
+	e.Int32(f.call.throttleMillis())
 	if e.version >= wire.FetchSessionVersion {
 		e.Int16(code)
 		e.Int32(session.idOrNone())

@@ -130,7 +130,10 @@ func (s *fetchSession) idOrNone() int32 {
 // Those that had batches go to the back. So one that got none is in the end the first with anything
 // to give, and only that one's first batch is sure to pass the reply's limits (KIP-74).
 func (s *fetchSession) tell(incremental bool) []*fetchPartition {
-	told := make([]*fetchPartition, 0, len(s.partitions))
+	var told []*fetchPartition
+	if !incremental { // or else they are few
+		told = make([]*fetchPartition, 0, len(s.partitions))
+	}
 	waiting := s.partitions[:0]
 	for _, p := range s.partitions {
 		now, batches := p.outcome()

@@ -63,7 +63,7 @@ func (f *fetch) readOn(scraps []*lane.Read, room int) (changed <-chan struct{}, 
 	}
 	ctx, cancel := f.call.conn.storeContext()
 	defer cancel()
-	changed = f.server.backend.Reader.Read(ctx, sequels, room)
+	changed = f.server.backend.Reader.Read(ctx, sequels, room).Changed
 	for i, r := range scraps {
 		sequel := &sequels[i]
 		if room -= sequel.Bytes; sequel.Err != nil || sequel.Bytes > sequel.MaxBytes || room < 0 {

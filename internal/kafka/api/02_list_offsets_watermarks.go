@@ -3,6 +3,7 @@ package api
 import (
 	"context"
 	"slices"
+	"time"
 
 	"github.com/twmb/franz-go/pkg/kmsg"
 
@@ -12,14 +13,19 @@ import (
 // librdkafka asks for a partition's two watermarks in two requests, and lets the second's success erase the first's error.
 // It then reports an empty partition. So the second is refused if the first was. See journal/bugs/empty-watermarks.md.
 
-// maxWatermarks bounds a connection's memory of them. A call's two requests are sent together.
-const maxWatermarks = 64
+const (
+	// maxWatermarks bounds a connection's memory of them.
+	maxWatermarks = 64
+	// A call's two requests are sent together. So one that has been without its other end for watermarksApart is taken to be alone.
+	watermarksApart = time.Second
+)
 
 // A watermark is a request for one end of one partition.
 type watermark struct {
 	topic     string
 	partition int32
 	timestamp int64
+	arrived   time.Time
 	// code is what its client is told, and is set before answered is closed.
 	code     int16
 	answered chan struct{}
@@ -37,20 +43,27 @@ func (w *watermark) isAnswered() bool {
 // watermarks are those of a connection that have yet to be followed by their other end, oldest first.
 type watermarks []*watermark
 
+// isAlone reports whether w has waited long enough for its other end, by the time of the next request.
+func (w *watermark) isAlone(next *watermark) bool {
+	return w.isAnswered() && (w.timestamp == latestTimestamp || next.arrived.Sub(w.arrived) >= watermarksApart)
+}
+
 // pair returns those that the request may be the second of. As a rule the earliest comes first, but a retry can reverse the two.
+// If there are several, nothing says which it is, so they all stay for the next request too.
 func (all *watermarks) pair(w *watermark) (firsts []*watermark) {
 	*all = slices.DeleteFunc(*all, func(before *watermark) bool {
-		switch {
-		case before.topic != w.topic || before.partition != w.partition:
-			return false
-		case before.isAnswered() && (before.timestamp == latestTimestamp || w.timestamp == earliestTimestamp):
-			return true // it was alone
-		case before.timestamp == w.timestamp:
+		if before.topic != w.topic || before.partition != w.partition {
 			return false
 		}
-		firsts = append(firsts, before)
-		return len(firsts) == 1
+		alone := before.isAlone(w)
+		if before.timestamp != w.timestamp && (!alone || w.timestamp == latestTimestamp) {
+			firsts = append(firsts, before)
+		}
+		return alone
 	})
+	if len(firsts) == 1 {
+		*all = slices.DeleteFunc(*all, func(before *watermark) bool { return before == firsts[0] })
+	}
 	if firsts == nil || w.timestamp == earliestTimestamp {
 		*all = append((*all)[max(0, len(*all)+1-maxWatermarks):], w)
 	}
@@ -67,7 +80,7 @@ func watermarkIn(req *kmsg.ListOffsetsRequest) *watermark {
 	if asked.Timestamp != earliestTimestamp && asked.Timestamp != latestTimestamp {
 		return nil
 	}
-	return &watermark{topic: req.Topics[0].Topic, partition: asked.Partition, timestamp: asked.Timestamp, answered: make(chan struct{})}
+	return &watermark{topic: req.Topics[0].Topic, partition: asked.Partition, timestamp: asked.Timestamp, arrived: time.Now(), answered: make(chan struct{})}
 }
 
 // startListOffsets is called by the connection's reader, and so in order.

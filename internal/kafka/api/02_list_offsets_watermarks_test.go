@@ -17,20 +17,24 @@ func TestLibrdkafkaIsRefusedTheSecondWatermarkIfItWasRefusedTheFirst(t *testing.
 		faulty, refused bool
 	}
 	const low, high = earliestTimestamp, latestTimestamp
-	failedLow := step{0, low, true, true}
+	failedLow, pause := step{0, low, true, true}, step{}
 	for name, story := range map[string]struct {
 		software string
 		steps    []step
 	}{
 		"one call, and the next": {"librdkafka", []step{failedLow, {0, high, false, true}, {0, low, false, false}, {0, high, false, false}}},
 		"two calls at once":      {"librdkafka", []step{failedLow, {1, low, false, false}, {1, high, false, false}, {0, high, false, true}}},
-		"after a lone earliest":  {"librdkafka", []step{failedLow, failedLow, {0, low, false, false}, {0, high, false, false}}},
+		"after a lone earliest":  {"librdkafka", []step{failedLow, failedLow, pause, {0, low, false, false}, {0, high, false, false}}},
 		"after a lone latest":    {"librdkafka", []step{{0, high, true, true}, {0, low, false, false}, {0, high, false, false}}},
 		"another client":         {"apache-kafka-java", []step{failedLow, {0, high, false, false}}},
 	} {
 		inVirtualTime(t, Config{}, func(t *testing.T, s *testServer) {
 			c := s.dialNamed(story.software)
 			for i, step := range story.steps {
+				if step == pause {
+					time.Sleep(watermarksApart)
+					continue
+				}
 				s.fake.change(func() {
 					if clear(s.fake.faults); step.faulty {
 						s.fake.faults[events(step.partition)] = lane.ErrNotOwner

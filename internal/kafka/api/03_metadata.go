@@ -27,8 +27,6 @@ type Routes interface {
 	ClusterID() string
 	// Self is this node. Any node can do a controller's work.
 	Self() wire.Broker
-	// Brokers are the live nodes, in the order of their ids.
-	Brokers() []wire.Broker
 	// Leader is the owner of a partition's lane. If no live one is known, only the epoch is set.
 	Leader(p format.Partition) (owner wire.Broker, leaderEpoch int32, ok bool)
 	// JustLeft reports whether this node, or an earlier one at its address, may have owned a partition in the last few seconds.
@@ -86,7 +84,7 @@ func (s *Server) metadata(ctx context.Context, req *kmsg.MetadataRequest) (respo
 			refs[i] = nameOrID(topic.Topic, topic.TopicID)
 		}
 		if topics = s.findTopics(ctx, refs); len(refs) > 0 {
-			raise(&s.config.Visits.asked)
+			raise(&connOf(ctx).visits.asked)
 		}
 		if req.AllowAutoTopicCreation || req.Version < optionalCreationVersion {
 			s.createMissing(ctx, topics)
@@ -95,7 +93,7 @@ func (s *Server) metadata(ctx context.Context, req *kmsg.MetadataRequest) (respo
 	wait := connOf(ctx).route.Delay(callOf(ctx).request(), s.now())
 	if sleep(ctx, wait.Time); wait.Owners {
 		awaitOwners(ctx)
-	} else {
+	} else if !wait.None {
 		awaitServers(ctx)
 	}
 	// Routes that were read earlier would leave right behind a refusal that has newer ones.
@@ -183,6 +181,8 @@ func (f foundTopic) name() string {
 	return f.ref.Name
 }
 
+func (f foundTopic) internal() bool { return f.topic != nil && f.topic.ID == format.AuditTopicID }
+
 func (f foundTopic) operations(ctx context.Context, asked bool) int32 {
 	if f.topic == nil {
 		return operationsOmitted
@@ -238,14 +238,6 @@ type routeView struct {
 	replicas map[int32][]int32
 	// onlyOwners leaves a partition without a leader rather than name a node that only serves readers.
 	onlyOwners bool
-}
-
-func (s *Server) newRouteView() *routeView {
-	v := &routeView{routes: s.backend.Routes, replicas: make(map[int32][]int32)}
-	for _, broker := range append(slices.Clip(s.backend.Routes.Brokers()), s.backend.Routes.Self()) {
-		v.list(broker)
-	}
-	return v
 }
 
 func (v *routeView) list(broker wire.Broker) (replicas []int32) {

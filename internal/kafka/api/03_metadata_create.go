@@ -10,6 +10,7 @@ import (
 
 	"github.com/twmb/franz-go/pkg/kerr"
 
+	"driftlog/internal/audit"
 	"driftlog/internal/catalog"
 	"driftlog/internal/pause"
 )
@@ -62,7 +63,7 @@ func (s *Server) createMissing(ctx context.Context, topics []foundTopic) {
 			found.code = codeTopicDenied
 		default:
 			found.code = kerr.LeaderNotAvailable.Code
-			if c := s.beginCreating(found.ref.Name, pause.PermitOf(ctx)); c != nil {
+			if c := s.beginCreating(found.ref.Name, pause.PermitOf(ctx), audit.ActorOf(ctx)); c != nil {
 				begun[found] = c
 			}
 		}
@@ -88,7 +89,7 @@ func (s *Server) createMissing(ctx context.Context, topics []foundTopic) {
 }
 
 // beginCreating joins the attempt that is under way, if there is one. It returns nil if there is no room for another.
-func (s *Server) beginCreating(name string, permit *pause.Permit) *creation {
+func (s *Server) beginCreating(name string, permit *pause.Permit, actor audit.Actor) *creation {
 	u := &s.firstUses
 	u.mu.Lock()
 	defer u.mu.Unlock()
@@ -101,7 +102,7 @@ func (s *Server) beginCreating(name string, permit *pause.Permit) *creation {
 	c := &creation{done: make(chan struct{})}
 	u.byName[name] = c
 	u.running.Go(func() {
-		c.refused = s.createOnFirstUse(name, permit)
+		c.refused = s.createOnFirstUse(audit.By(pause.With(s.ctx, permit), actor), name)
 		u.mu.Lock()
 		defer u.mu.Unlock()
 		delete(u.byName, name)
@@ -110,11 +111,11 @@ func (s *Server) beginCreating(name string, permit *pause.Permit) *creation {
 	return c
 }
 
-func (s *Server) createOnFirstUse(name string, permit *pause.Permit) (refused bool) {
+func (s *Server) createOnFirstUse(ctx context.Context, name string) (refused bool) {
 	if s.backend.Topics.TopicByName(name) != nil { // by the attempt before
 		return false
 	}
-	ctx, cancel := context.WithTimeout(pause.With(s.ctx, permit), defaultAdminTimeout)
+	ctx, cancel := context.WithTimeout(ctx, defaultAdminTimeout)
 	defer cancel()
 	err := s.backend.Admin.CreateOnFirstUse(ctx, name)
 	switch code, _ := adminOutcome(err); {

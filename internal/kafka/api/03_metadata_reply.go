@@ -41,6 +41,7 @@ func (l partitionList) encodedFor(v steer.Leaders) []byte {
 	const memberBytes = 8 // as a replica, and in sync
 	e := wire.Encoder{Buf: make([]byte, 0, len(l.encoded)+memberBytes*len(l.routes)), Flexible: l.flexible}
 	e.Length(len(l.routes))
+	v.BeginTopic(l.topic.ID, l.routes)
 	var p kmsg.MetadataResponseTopicPartition
 	for index := range int32(len(l.routes)) {
 		v.Show(&p, format.Partition{Topic: l.topic.ID, Index: index}, &l.routes[index])
@@ -106,6 +107,9 @@ func (s *Server) partitionList(key partitionListKey, flexible bool) partitionLis
 			p := routes.partition(topic, index)
 			e.MetadataPartition(&p, key.version)
 			lane, placed := s.backend.Routes.CrewOf(format.Partition{Topic: topic.ID, Index: index})
+			if !placed {
+				lane = topic.Lanes[index]
+			}
 			listed[index] = steer.PartitionRoute{Lane: lane, Placed: placed, Served: p.ErrorCode == 0, LeaderEpoch: p.LeaderEpoch, Replicas: p.Replicas}
 		}
 		list = partitionList{key, flexible, e.Buf, routes.brokers, listed}
@@ -147,7 +151,7 @@ func (r metadataReply) size() (bytes int) {
 func (r metadataReply) encodeReply(c *call) {
 	e := c.beginReply()
 	if r.Version >= 3 {
-		e.Int32(0) // throttle time
+		e.Int32(c.throttleMillis())
 	}
 	e.Length(len(r.Brokers))
 	for _, broker := range r.Brokers {
@@ -196,7 +200,11 @@ func (r metadataReply) encodeTopic(e *wire.Encoder, t listedTopic, splices []tra
 		e.Buf = append(e.Buf, id[:]...)
 	}
 	if r.Version >= 1 {
-		e.Buf = append(e.Buf, 0) // not internal
+		internal := byte(0)
+		if t.internal() {
+			internal = 1
+		}
+		e.Buf = append(e.Buf, internal)
 	}
 	switch {
 	case len(t.partitions) == 0:

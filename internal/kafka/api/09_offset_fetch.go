@@ -70,17 +70,18 @@ func (s *Server) weighWaitingCommits(req *kmsg.OffsetFetchRequest) (bytes int) {
 
 func (s *Server) offsetFetch(ctx context.Context, req *kmsg.OffsetFetchRequest) (respond func() kmsg.Response) {
 	groups, byID := askedGroups(req), req.Version >= commitsByIDVersion
-	c := connOf(ctx)
-	serial := c.committing.begin(s.now())
+	c, clientID := connOf(ctx), callOf(ctx).clientID
+	// Sarama and aiokafka ask about one partition after another as they start. A monitor may too, and is in no hurry.
+	serial := c.committing.begin(s.now()) && c.client.IsMember() && len(groups) == 1
 	c.client.BeginOffsetFetch(s.now())
-	commits, errs := s.fetchCommits(ctx, groups, byID, req.RequireStable)
+	commits, names, errs := s.fetchCommits(ctx, groups, byID, req.RequireStable, serial)
+	if len(groups) == 1 && groups[0].Topics != nil && !byID {
+		errs[0] = cmp.Or(errs[0], s.withholdTrashed(commits[0], req.Version))
+	}
 	refused := slices.ContainsFunc(errs, func(err error) bool { return kerr.IsRetriable(kerr.ErrorForCode(compat.GroupCode(err))) })
 	unstable := len(groups) == 1 && slices.ContainsFunc(commits[0], func(commit group.Commit) bool { return commit.Unstable })
 	c.client.EndOffsetFetch(s.now(), refused, unstable)
-	// Sarama and aiokafka ask about one partition after another as they start. A monitor may too, and is in no hurry.
-	if c.committing.end(); serial && c.client.IsMember() && len(groups) == 1 && errs[0] == nil {
-		s.hurry(groups[0].Group)
-	}
+	c.committing.end()
 	return func() kmsg.Response {
 		outcomes := make([]kmsg.OffsetFetchResponseGroup, len(groups))
 		for i, asked := range groups {
@@ -88,7 +89,10 @@ func (s *Server) offsetFetch(ctx context.Context, req *kmsg.OffsetFetchRequest) 
 			if errs[i] == nil && asked.Topics == nil {
 				outcomes[i].Topics = s.allCommits(callerOf(ctx), commits[i])
 			} else if errs[i] == nil {
-				outcomes[i].Topics = s.askedCommits(callerOf(ctx), asked, byID, commits[i])
+				outcomes[i].Topics = s.askedCommits(callerOf(ctx), asked, byID, commits[i], names)
+			}
+			if clientID != format.ImporterClientID {
+				hideImportMarks(outcomes[i].Topics)
 			}
 			c.client.AmendCommits(req, asked, &outcomes[i])
 		}
@@ -101,37 +105,52 @@ func (s *Server) offsetFetch(ctx context.Context, req *kmsg.OffsetFetchRequest) 
 
 // fetchCommits must read the catalog, or a name could bring the commits of a topic that has been
 // deleted and made again. It asks the coordinator meanwhile, and again only if a name has moved.
-func (s *Server) fetchCommits(ctx context.Context, groups []askedGroup, byID, stable bool) (commits [][]group.Commit, errs []error) {
+func (s *Server) fetchCommits(ctx context.Context, groups []askedGroup, byID, stable, serial bool) (commits [][]group.Commit, names topicNames, errs []error) {
 	caller := callerOf(ctx)
+	if len(groups) == 1 && !byID { // as a consumer asks
+		names = topicNames{}
+	}
 	requests := make([]group.FetchRequest, len(groups))
 	pending := make([]shard.Pending[[]group.Commit], len(groups))
 	for i, asked := range groups {
-		requests[i] = s.commitsRequest(asked, byID, stable)
+		requests[i] = s.commitsRequest(asked, byID, stable, names)
+		requests[i].Serial = serial
 		pending[i] = ifAllowed(caller, auth.Describe, asked.Group, callOf(ctx).groups().Fetch, requests[i])
 	}
 	refreshErr := s.backend.Topics.RefreshTopics(ctx)
 
 	commits, errs = make([][]group.Commit, len(groups)), make([]error, len(groups))
 	for i, asked := range groups {
-		if again := s.commitsRequest(asked, byID, stable); !slices.Equal(again.Partitions, requests[i].Partitions) {
+		if again := s.commitsRequest(asked, byID, stable, names); !slices.Equal(again.Partitions, requests[i].Partitions) {
 			pending[i] = ifAllowed(caller, auth.Describe, asked.Group, callOf(ctx).groups().Fetch, again)
 		}
 		commits[i], errs[i] = pending[i].Wait(ctx)
 		errs[i] = cmp.Or(errs[i], refreshErr)
 	}
-	return commits, errs
+	return commits, names, errs
 }
 
-func (s *Server) commitsRequest(asked askedGroup, byID, stable bool) group.FetchRequest {
+// commitsRequest looks in the trash too, and fills in names, unless that is nil.
+func (s *Server) commitsRequest(asked askedGroup, byID, stable bool, names topicNames) group.FetchRequest {
 	fetch := group.FetchRequest{
 		Group: asked.Group, From: identity(orEmpty(asked.MemberID), nil, asked.MemberEpoch), All: asked.Topics == nil, Stable: stable,
 	}
+	var unknown []kmsg.OffsetFetchRequestGroupTopic
 	for _, t := range asked.Topics {
-		if topic := s.cachedTopic(wire.TopicRef{Name: t.Topic, ID: t.TopicID, ByID: byID}); topic != nil {
-			for _, index := range t.Partitions {
-				fetch.Partitions = append(fetch.Partitions, format.Partition{Topic: topic.ID, Index: index})
-			}
+		topic := s.cachedTopic(wire.TopicRef{Name: t.Topic, ID: t.TopicID, ByID: byID})
+		if topic == nil {
+			unknown = append(unknown, t)
+			continue
 		}
+		if names != nil {
+			names[topic.ID] = t.Topic
+		}
+		for _, index := range t.Partitions {
+			fetch.Partitions = append(fetch.Partitions, format.Partition{Topic: topic.ID, Index: index})
+		}
+	}
+	if names != nil {
+		fetch.Partitions = append(fetch.Partitions, s.trashedPartitions(unknown, names)...)
 	}
 	slices.SortFunc(fetch.Partitions, format.Partition.Compare)
 	fetch.Partitions = slices.Compact(fetch.Partitions) // or an owner would send its deputy a copy of the commit for each repeat
@@ -154,9 +173,9 @@ func (s *Server) allCommits(caller *auth.Session, commits []group.Commit) (topic
 	return topics
 }
 
-// askedCommits gives an unknown name no commits and no error, as Kafka does.
-func (s *Server) askedCommits(caller *auth.Session, asked askedGroup, byID bool, commits []group.Commit) (topics []fetchedTopic) {
-	found := make(map[format.Partition]group.Commit, len(commits))
+// askedCommits gives an unknown name no commits and no error, as Kafka does, unless the group has one in the trash.
+func (s *Server) askedCommits(caller *auth.Session, asked askedGroup, byID bool, commits []group.Commit, names topicNames) (topics []fetchedTopic) {
+	found, committedIn := make(map[format.Partition]group.Commit, len(commits)), names.partitionsOf(commits)
 	for _, commit := range commits {
 		found[commit.Partition] = commit
 	}
@@ -169,6 +188,7 @@ func (s *Server) askedCommits(caller *auth.Session, asked askedGroup, byID bool,
 		for _, index := range t.Partitions {
 			fetched := fetchedCommit(index, noCommit)
 			if denied {
+				caller.Authorize(auth.Describe, auth.Topic(foundTopic{ref: ref, topic: topic}.name())) // for its record
 				fetched.ErrorCode = codeTopicDenied
 			} else if topic != nil {
 				p := format.Partition{Topic: topic.ID, Index: index}
@@ -180,12 +200,24 @@ func (s *Server) askedCommits(caller *auth.Session, asked askedGroup, byID bool,
 				}
 			} else if byID {
 				fetched.ErrorCode = kerr.UnknownTopicID.Code
+			} else if committedIn()[namedPartition{t.Topic, index}] {
+				fetched.ErrorCode = kerr.UnstableOffsetCommit.Code
 			}
 			outcome.Partitions = append(outcome.Partitions, fetched)
 		}
 		topics = append(topics, outcome)
 	}
 	return topics
+}
+
+func hideImportMarks(topics []fetchedTopic) {
+	for _, topic := range topics {
+		for i := range topic.Partitions {
+			if epoch := &topic.Partitions[i].LeaderEpoch; *epoch == format.ImportedCommit {
+				*epoch = compat.NoLeaderEpoch
+			}
+		}
+	}
 }
 
 func fetchedCommit(index int32, commit group.Commit) fetchedPartition {

@@ -17,7 +17,8 @@ import (
 // Coordinators says where groups and transactional ids are served.
 type Coordinators interface {
 	// Coordinator is the owner of a group's lane or its deputy, or this node for as long as the lane has no owner.
-	Coordinator(ctx context.Context, group string) (named wire.Broker, ok bool)
+	// If the client is to dial that node, it must answer before it is named.
+	Coordinator(ctx context.Context, group string, dialled bool) (named wire.Broker, ok bool)
 	// Home is that owner, or has the id -1. direct says that it is another node, and is the one that Coordinator names.
 	Home(group string) (owner wire.Broker, direct bool)
 }
@@ -29,8 +30,8 @@ const (
 )
 
 func (s *Server) findCoordinator(ctx context.Context, req *kmsg.FindCoordinatorRequest) kmsg.Response {
-	raise(&s.config.Visits.asked)
-	if req.CoordinatorType != groupCoordinator || connOf(ctx).route.Delay(callOf(ctx).request(), s.now()).Owners {
+	raise(&connOf(ctx).visits.asked)
+	if wait := connOf(ctx).route.Delay(callOf(ctx).request(), s.now()); wait.Owners || !wait.None && req.CoordinatorType != groupCoordinator {
 		awaitOwners(ctx)
 	}
 	if req.Version < manyKeysVersion {
@@ -51,24 +52,37 @@ func (s *Server) coordinatorOf(ctx context.Context, kind int8, key string) kmsg.
 	switch caller := callerOf(ctx); {
 	case kind != groupCoordinator && kind != transactionCoordinator:
 		c.ErrorCode, c.ErrorMessage = kerr.InvalidRequest.Code, new("only consumer groups and transactions are supported")
-	case kind == groupCoordinator && !caller.Allows(auth.Describe, auth.Group(key)):
+	case kind == groupCoordinator && !mayFindGroup(caller, key):
 		c.ErrorCode = codeGroupDenied
-	case kind == transactionCoordinator && !caller.Allows(auth.Describe, auth.TransactionalID(key)):
+	case kind == transactionCoordinator && !caller.Authorize(auth.Describe, auth.TransactionalID(key)):
 		c.ErrorCode = codeTransactionDenied
 	default:
-		named, ok := s.backend.Coordinators.Coordinator(ctx, key)
+		if kind == transactionCoordinator {
+			connOf(ctx).noteLookup(callOf(ctx).request().Client(), key)
+		}
+		named, ok := s.backend.Coordinators.Coordinator(ctx, key, connOf(ctx).door() == nil)
 		var told wire.Broker
 		if ok {
 			told, ok = connOf(ctx).route.Coordinator(callOf(ctx).request(), named, key, kind == groupCoordinator, s.now())
 		}
 		if ok {
 			c.NodeID, c.Host, c.Port, c.ErrorMessage = told.ID, told.Host, told.Port, s.deputyNote(named, key)
-			s.config.Visits.sought.Or(1 << (told.ID % 64))
+			if connOf(ctx).door() == nil {
+				named = told // a door's brokers are no nodes
+			}
+			connOf(ctx).visits.sought.Or(1 << (named.ID % 64))
 		} else {
 			c.ErrorCode = kerr.CoordinatorNotAvailable.Code
 		}
 	}
 	return c
+}
+
+// mayFindGroup departs from Kafka for a user of transactions. A denial here names no transaction, and a client may abort
+// by itself at one, so its events would be committed with the next. That user is denied by the group's own requests instead.
+// The answer gives nothing away, since it follows from the name alone.
+func mayFindGroup(caller *auth.Session, name string) bool {
+	return caller.AllowsSome(auth.Write, kmsg.ACLResourceTypeTransactionalId) || caller.Authorize(auth.Describe, auth.Group(name))
 }
 
 // deputyNote tells whoever looks into a group that the node which is named is not its owner. Clients ignore a message that comes with no error.

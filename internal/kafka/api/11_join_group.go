@@ -33,6 +33,7 @@ func (c *call) joinOf(req *kmsg.JoinGroupRequest) group.JoinRequest {
 		ProtocolType:      req.ProtocolType,
 		TakesOffer:        req.Version >= memberIDRequiredVersion,
 		CanSkipAssignment: req.Version >= skipAssignmentVersion,
+		Wearies:           c.conn.client.WeariesOfJoining(),
 	}
 	for _, protocol := range req.Protocols {
 		join.Protocols = append(join.Protocols, group.Protocol{Name: protocol.Name, Metadata: protocol.Metadata})
@@ -42,10 +43,11 @@ func (c *call) joinOf(req *kmsg.JoinGroupRequest) group.JoinRequest {
 
 func (s *Server) joinGroup(c *call, req *kmsg.JoinGroupRequest) {
 	join, member := c.joinOf(req), req.MemberID
+	c.conn.disowned.Store(nil)
 	for i := range join.Protocols {
 		join.Protocols[i].Metadata = bytes.Clone(join.Protocols[i].Metadata) // so that a member does not pin the whole request
 	}
-	pending := ifAllowed(c.caller(), auth.Read, req.Group, c.groups().Join, join)
+	pending := ifAllowed(c.caller(), auth.Read, req.Group, unlessRefused(c.conn, req.Group, c.groups().Join), join)
 	respond := func(joined group.Joined, err error) kmsg.Response {
 		switch {
 		case err != nil:

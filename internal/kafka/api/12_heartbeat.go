@@ -40,9 +40,9 @@ func (s *Server) heartbeat(c *call, req *kmsg.HeartbeatRequest) {
 	}
 	once := beat // what is true only now is not for [asHeartbeat] to repeat
 	once.AwaitsCommits = reconnected || c.conn.client.AwaitsCommits(s.now())
-	pending := ifAllowed(c.caller(), auth.Read, req.Group, c.groups().Heartbeat, once)
+	pending := ifAllowed(c.caller(), auth.Read, req.Group, unlessRefused(c.conn, req.Group, c.groups().Heartbeat), once)
 	replyWhenStored(s, c, pending, func(_ struct{}, err error) kmsg.Response {
-		if err == nil {
+		if c.conn.noteOutcome(beat.Group, beat.From, err); err == nil {
 			c.conn.lastHeartbeat.Store(&acceptedHeartbeat{request: beat, at: s.now()})
 		}
 		return &kmsg.HeartbeatResponse{ErrorCode: c.conn.client.HeartbeatCode(c.conn.coordinatorError(err))}

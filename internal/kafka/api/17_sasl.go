@@ -1,7 +1,7 @@
 // SaslHandshake, v0 and v1, and SaslAuthenticate, v0 to v2. After a v0 handshake the exchange is
 // in bare frames, with no header and no way to tell of an error.
 //
-// A session has no lifetime to renew (KIP-368): the check of deadlines ends it when its password is gone.
+// Only a token gives a session a lifetime, and lets it be renewed (KIP-368). The check of deadlines ends any other when its password is gone.
 
 package api
 
@@ -10,26 +10,48 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"driftlog/internal/auth"
 	"driftlog/internal/kafka/transport"
+	"driftlog/internal/oidc"
 )
 
 const (
-	// A stranger is a client that has not yet proved who it is. Its frames fit the inbox.
+	// A stranger is a client that has not yet proved who it is. Its frames fit the inbox, but for a token.
 	maxStrangerFrameBytes = transport.InboxBytes / 2
 )
 
-var errOutOfTurn = errors.New("a SASL request out of turn")
+var (
+	errOutOfTurn = errors.New("a SASL request out of turn")
+	errLapsed    = errors.New("its token has expired, and it has not logged in again")
+)
 
 // A login is how far a connection has come with SASL. It is the reader's own.
 type login struct {
 	begun bool
 	bare  bool
 	step  auth.Login // nil unless the exchange is under way
+	// byToken says that its message may be large.
+	byToken bool
+}
+
+func (l login) maxFrameBytes() int {
+	if l.byToken {
+		return maxStrangerFrameBytes + oidc.MaxTokenBytes
+	}
+	return maxStrangerFrameBytes
+}
+
+// screenLapsed lets a connection whose token has expired do nothing but bring another.
+func (c *conn) screenLapsed(key kmsg.Key) error {
+	if left, byToken := c.caller.Load().Lifetime(); byToken && left <= 0 && key != kmsg.SASLHandshake && key != kmsg.SASLAuthenticate {
+		return errLapsed
+	}
+	return nil
 }
 
 // screenStranger decides whether to read a frame from a connection that has no session.
@@ -45,8 +67,9 @@ func (c *conn) screenStranger(key kmsg.Key, frameBytes int) error {
 	}
 	switch {
 	case key != kmsg.ApiVersions && key != kmsg.SASLHandshake && key != kmsg.SASLAuthenticate:
+		c.noteFailedLogin("a request before any login")
 		return fmt.Errorf("%s before authentication; is the client set up for SASL?", key.Name())
-	case frameBytes > maxStrangerFrameBytes:
+	case frameBytes > c.login.maxFrameBytes(), frameBytes > maxStrangerFrameBytes && key != kmsg.SASLAuthenticate:
 		return fmt.Errorf("a frame of %d bytes before authentication", frameBytes)
 	}
 	return nil
@@ -61,21 +84,32 @@ func (c *conn) settleCaller(key kmsg.Key) {
 
 // loggingIn is inOrder for a stranger, who must not hold the server's memory while it waits.
 func loggingIn[Request kmsg.Request](handle func(*Server, *call, Request)) handler {
-	return decoding(func(s *Server, c *call, req Request) {
+	h := decoding(func(s *Server, c *call, req Request) {
 		c.LowerCharge(transport.CallBytes)
 		handle(s, c, req)
 	})
+	// A token does not fit the inbox, and so has its memory for as long as a stranger takes to send it. The worst of decoding is over in a moment.
+	h.cost = func(frameBytes int) int {
+		if maxStrangerFrameBytes < frameBytes && frameBytes <= (login{byToken: true}).maxFrameBytes() {
+			return goroutineBytes + 2*transport.FrameCost(frameBytes)
+		}
+		return decodedCost(frameBytes)
+	}
+	return h
 }
 
 func (s *Server) saslHandshake(c *call, req *kmsg.SASLHandshakeRequest) {
 	conn, resp := c.conn, &kmsg.SASLHandshakeResponse{SupportedMechanisms: s.config.Guard.Mechanisms()}
-	switch step := s.config.Guard.BeginLogin(req.Mechanism, conn.Host()); {
+	switch step, renewal := s.config.Guard.BeginLogin(req.Mechanism, conn.Host()), c.caller().BeginRenewal(req.Mechanism); {
+	case renewal != nil && req.Version > 0:
+		conn.login.step = renewal
 	case conn.login.begun:
 		resp.ErrorCode = kerr.IllegalSaslState.Code
 	case step == nil:
+		conn.noteFailedLogin("the mechanism is not on offer")
 		resp.ErrorCode = kerr.UnsupportedSaslMechanism.Code
 	default:
-		conn.login = login{begun: true, bare: req.Version == 0, step: step}
+		conn.login = login{begun: true, bare: req.Version == 0, step: step, byToken: req.Mechanism == auth.OAuthBearer}
 		conn.caller.Store(nil) // as in Kafka, SASL counts and a certificate then does not
 	}
 	c.reply(resp)
@@ -87,18 +121,23 @@ func (s *Server) saslAuthenticate(c *call, req *kmsg.SASLAuthenticateRequest) {
 	switch resp.SASLAuthBytes, err = conn.stepLogin(req.SASLAuthBytes); {
 	case errors.Is(err, errOutOfTurn):
 		resp.ErrorCode, resp.ErrorMessage = kerr.IllegalSaslState.Code, new(err.Error())
+	case errors.Is(err, oidc.ErrExpired) && c.caller() != nil: // a client that has stood still is about to have a new one
+		conn.Drop("renewed with an expired token")
 	case errors.Is(err, auth.ErrLoginFailed):
 		resp.ErrorCode, resp.ErrorMessage = kerr.SaslAuthenticationFailed.Code, new(err.Error())
 	case errors.Is(err, errInDoubt):
 		conn.Drop(reasonInDoubt)
 	case err != nil:
 		// Clients give up on any error code here, but try again after a closed connection.
-		conn.Drop("too many logins")
+		conn.Drop(auth.WhyUnjudged(err))
 	case c.caller() != nil:
 		c.request().NoteLogin()
+		if left, byToken := c.caller().Lifetime(); byToken {
+			resp.SessionLifetimeMillis = min(max(left.Milliseconds(), 1), math.MaxInt32) // clients work it out in nanoseconds
+		}
 	}
 	c.reply(resp)
-	if err != nil && conn.caller.Load() == nil {
+	if err != nil && (conn.caller.Load() == nil || err != errOutOfTurn) {
 		conn.Finish()
 	}
 }
@@ -109,12 +148,19 @@ func (c *conn) stepLogin(message []byte) ([]byte, error) {
 	if c.login.step == nil {
 		return nil, errOutOfTurn
 	}
-	ctx, cancel := context.WithTimeout(s.ctx, c.accepted+auth.LoginTimeout-s.now())
+	patience := auth.LoginTimeout
+	if c.caller.Load() == nil {
+		patience -= s.now() - c.accepted
+	}
+	ctx, cancel := context.WithTimeout(s.ctx, patience)
 	defer cancel()
 	reply, session, err := c.login.step(ctx, message)
 	if session != nil || err != nil {
 		c.login = login{begun: true}
+	}
+	if session != nil { // a renewal that fails leaves the requests in flight their caller
 		c.caller.Store(session)
+		c.countForUser()
 	}
 	if errors.Is(err, auth.ErrLoginFailed) {
 		if s.backend.Access.InDoubt() { // the password may be a new one, and clients give up when they are told that it is wrong
@@ -127,8 +173,8 @@ func (c *conn) stepLogin(message []byte) ([]byte, error) {
 	return reply, err
 }
 
-func planBareLogin(frameBytes int) (transport.Plan, error) {
-	if frameBytes > maxStrangerFrameBytes {
+func (l login) planBare(frameBytes int) (transport.Plan, error) {
+	if frameBytes > l.maxFrameBytes() {
 		return transport.Plan{}, errors.New("a SASL message is too large")
 	}
 	return transport.Plan{Cost: transport.CallBytes + transport.FrameCost(frameBytes)}, nil

@@ -17,11 +17,12 @@ func (s *Server) apiVersions(c *call, req *kmsg.ApiVersionsRequest) {
 		c.version, resp.ErrorCode = 0, kerr.UnsupportedVersion.Code
 	} else {
 		resp.ErrorCode = s.checkIdentity(req)
+		c.noteSoftware(req.ClientSoftwareName, req.ClientSoftwareVersion)
 		if c.request().Recognize(req); c.caller() != nil {
 			// Once it has an answer, such a client never greets this broker again, even if the node restarts.
 			s.config.AwaitGreeter(s.ctx, c.request().NoteLogin())
 		}
-		c.conn.wakeAgain()
+		c.conn.awaitUse(c.request().Client())
 		resp.ThrottleMillis = int32(c.conn.pause.Greet(c.request()).Milliseconds())
 	}
 	c.request().Greeted(req.ClientSoftwareName, time.Now())

@@ -39,7 +39,7 @@ func (s *Server) createTopics(ctx context.Context, req *kmsg.CreateTopicsRequest
 }
 
 func mayCreate(caller *auth.Session, topic string) bool {
-	return caller.Allows(auth.Create, auth.Cluster) || caller.Allows(auth.Create, auth.Topic(topic))
+	return caller.Allows(auth.Create, auth.Cluster) || caller.Authorize(auth.Create, auth.Topic(topic))
 }
 
 func (s *Server) createTopic(ctx context.Context, asked kmsg.CreateTopicsRequestTopic, dryRun bool, outcome *kmsg.CreateTopicsResponseTopic) error {
@@ -57,6 +57,9 @@ func (s *Server) createTopic(ctx context.Context, asked kmsg.CreateTopicsRequest
 		}
 		overrides[config.Name] = *config.Value
 	}
+	if err := mayChangeImport(callerOf(ctx), nil, overrides); err != nil {
+		return err
+	}
 	topic, err := s.backend.Admin.CreateTopic(ctx, asked.Topic, partitions, overrides, dryRun)
 	if err != nil {
 		return err
@@ -65,7 +68,7 @@ func (s *Server) createTopic(ctx context.Context, asked kmsg.CreateTopicsRequest
 		outcome.TopicID = topic.UUID
 	}
 	outcome.NumPartitions, outcome.ReplicationFactor = topic.Partitions(), 1
-	settings := describeTopic(overrides)
+	settings := s.describeTopic(overrides)
 	outcome.Configs = slices.Grow(outcome.Configs, len(settings))
 	for _, config := range settings {
 		outcome.Configs = append(outcome.Configs,

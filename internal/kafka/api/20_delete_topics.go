@@ -1,4 +1,4 @@
-// DeleteTopics, v0 to v6.
+// DeleteTopics, v0 to v6. A tagged field of Driftlog's own lists, restores and purges the topics that it has deleted.
 
 package api
 
@@ -8,6 +8,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"driftlog/internal/auth"
+	"driftlog/internal/format"
 	"driftlog/internal/kafka/wire"
 )
 
@@ -28,5 +29,8 @@ func (s *Server) deleteTopics(ctx context.Context, req *kmsg.DeleteTopicsRequest
 		outcome.ErrorCode, outcome.ErrorMessage = adminOutcome(err)
 		return outcome
 	})
+	if question, found := s.trashQuestion(req); found {
+		resp.UnknownTags.Set(format.TrashTag, s.answerAboutTrash(finder, question))
+	}
 	return resp
 }

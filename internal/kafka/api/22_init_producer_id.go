@@ -10,6 +10,7 @@ import (
 
 	"driftlog/internal/auth"
 	"driftlog/internal/coordinator/transaction"
+	"driftlog/internal/format"
 )
 
 // ProducerIDs are the cluster's.
@@ -22,18 +23,22 @@ func (s *Server) initProducerID(ctx context.Context, req *kmsg.InitProducerIDReq
 	resp := &kmsg.InitProducerIDResponse{ProducerID: -1, ProducerEpoch: -1}
 	// Some clients send an empty id for none.
 	if req.TransactionalID != nil && *req.TransactionalID != "" {
-		raise(&s.config.Visits.reached)
+		raise(&connOf(ctx).visits.reached)
 		epoch, code := s.initTransactions(ctx, req)
 		if resp.ErrorCode = code; code == 0 {
 			resp.ProducerID, resp.ProducerEpoch = epoch.ProducerID, epoch.Number
 		}
 		return resp
 	}
-	if caller := callerOf(ctx); !caller.Allows(auth.IdempotentWrite, auth.Cluster) && !caller.AllowsSome(auth.Write, kmsg.ACLResourceTypeTopic) {
+	if caller := callerOf(ctx); !caller.AllowsSome(auth.Write, kmsg.ACLResourceTypeTopic) && !caller.Authorize(auth.IdempotentWrite, auth.Cluster) {
 		resp.ErrorCode = errClusterDenied.Code
 		return resp
 	}
-	id, err := s.backend.ProducerIDs.NewProducerID(ctx)
+	if !connOf(ctx).awaitProducerID(ctx) {
+		resp.ErrorCode = kerr.CoordinatorLoadInProgress.Code
+		return resp
+	}
+	id, err := s.newProducerID(ctx, ownerOf(callerOf(ctx), false))
 	if err != nil {
 		resp.ErrorCode = kerr.CoordinatorLoadInProgress.Code
 		return resp
@@ -46,14 +51,16 @@ func (s *Server) initTransactions(ctx context.Context, req *kmsg.InitProducerIDR
 	const resumingVersion, knowsFencedVersion = 3, 4
 	c, init := callOf(ctx), transaction.InitRequest{ID: *req.TransactionalID, Timeout: fromMillis(req.TransactionTimeoutMillis), From: transaction.NoEpoch}
 	switch {
-	case !c.caller().Allows(auth.Write, auth.TransactionalID(init.ID)):
+	case !c.caller().Authorize(auth.Write, auth.TransactionalID(init.ID)):
 		return epoch, codeTransactionDenied
+	case !c.conn.awaitProducerID(ctx):
+		return epoch, kerr.CoordinatorLoadInProgress.Code
 	}
 	if req.Version >= resumingVersion && req.ProducerID >= 0 {
 		init.From = transaction.Epoch{ProducerID: req.ProducerID, Number: req.ProducerEpoch}
 	}
 	var err error
-	if init.Spare, err = s.backend.ProducerIDs.NewProducerID(ctx); err != nil {
+	if init.Spare, err = s.newProducerID(ctx, format.Transactors); err != nil {
 		return epoch, kerr.CoordinatorLoadInProgress.Code
 	}
 	c.showConnection()

@@ -16,7 +16,6 @@ import (
 	"driftlog/internal/coordinator/group"
 	"driftlog/internal/coordinator/shard"
 	"driftlog/internal/coordinator/transaction"
-	"driftlog/internal/kafka/compat"
 	"driftlog/internal/kafka/wire"
 	"driftlog/internal/log/part"
 )
@@ -29,7 +28,7 @@ func (s *Server) addPartitionsToTxn(c *call, req *kmsg.AddPartitionsToTxnRequest
 	defer cancel()
 	finder := s.newTopicFinder(ctx, auth.Write)
 	caller := c.caller()
-	allowed := caller.Allows(auth.Write, auth.TransactionalID(req.TransactionalID))
+	allowed := caller.Authorize(auth.Write, auth.TransactionalID(req.TransactionalID))
 
 	add := transaction.AddRequest{ID: req.TransactionalID, From: transaction.Epoch{ProducerID: req.ProducerID, Number: req.ProducerEpoch}}
 	resp, refused := kmsg.NewPtrAddPartitionsToTxnResponse(), !allowed
@@ -93,72 +92,15 @@ func (s *Server) addOffsetsToTxn(c *call, req *kmsg.AddOffsetsToTxnRequest) {
 	c.showConnection()
 	c.conn.uncommitted.Store(new(add.From))
 	attempt := func() shard.Pending[struct{}] { return ifAllowedID(caller, auth.Write, add.ID, ask, add) }
-	maySkipAbort := c.request().MaySkipAbort()
+	maySkipAbort, client := c.request().MaySkipAbort(), c.request().Client()
 	replyAfterRepeats(c, attempt, func(_ struct{}, err error) kmsg.Response {
 		if maySkipAbort && errors.Is(err, kerr.GroupAuthorizationFailed) {
 			return &kmsg.AddOffsetsToTxnResponse{ErrorCode: c.groupDenial(add.ID, add.From)}
 		}
 		if err == nil {
 			c.conn.lastAdd.Store(&answeredAdd{req.ProducerID, time.Now()})
-			c.conn.awaitOffsets(add.ID)
+			c.conn.awaitOffsets(client, add.ID)
 		}
 		return &kmsg.AddOffsetsToTxnResponse{ErrorCode: c.conn.transactionCode(err, req.Version >= fencedVersion)}
 	}, addPatience, kerr.NotCoordinator)
-}
-
-// The timers below wake a producer which is stuck after AddOffsetsToTxn: see [compat.Conn.NeedsWaking].
-
-// awaitOffsets spares a producer that is only slow to commit: each new connection lengthens its wait before the next.
-func (c *conn) awaitOffsets(id string) {
-	if !c.client.NeedsWaking() {
-		return
-	}
-	c.setAlarm(time.AfterFunc(compat.OffsetsPatience, func() {
-		select {
-		case <-c.Ending(): // it has dropped all its brokers, or is dead
-		default:
-			ctx, cancel := c.storeContext()
-			defer cancel()
-			if d, err := c.server.config.Transactions.Describe(transaction.DescribeRequest{ID: id}).Wait(ctx); err == nil && d.HasOffsets {
-				return
-			}
-		}
-		c.client.BeginWaking(c.server.now())
-		c.Finish()
-	}))
-}
-
-// wakeAgain is for a new connection. One that stays silent may be a sleeper's, to its transaction's coordinator.
-func (c *conn) wakeAgain() {
-	if !c.client.NeedsWaking() {
-		return
-	}
-	c.setAlarm(time.AfterFunc(compat.SilencePatience, func() {
-		if now := c.server.now(); c.client.IsBeingWoken(now) || c.server.mayInheritSleepers(now) {
-			c.Finish()
-		}
-	}))
-}
-
-// mayInheritSleepers is true just after some node has gone, since that may have been the one to wake them.
-func (s *Server) mayInheritSleepers(now instant) bool {
-	at, ok := s.nodes.LastDeparture()
-	return ok && now-at < compat.WakingTime && s.config.Transactions.Census().Open > 0
-}
-
-// noteAwake stops the alarm at any request that a sleeper would not send to its transaction's coordinator, such as EndTxn.
-func (c *conn) noteAwake(key kmsg.Key) {
-	switch key {
-	case kmsg.ApiVersions, kmsg.SASLHandshake, kmsg.SASLAuthenticate, kmsg.Metadata, kmsg.AddPartitionsToTxn:
-	default:
-		if c.alarm.Load() != nil {
-			c.setAlarm(nil)
-		}
-	}
-}
-
-func (c *conn) setAlarm(next *time.Timer) {
-	if last := c.alarm.Swap(next); last != nil {
-		last.Stop()
-	}
 }

@@ -11,6 +11,7 @@ import (
 	"driftlog/internal/auth"
 	"driftlog/internal/coordinator/shard"
 	"driftlog/internal/coordinator/transaction"
+	"driftlog/internal/format"
 )
 
 // endPatience outlasts any usual requestTimeout of KafkaJS's, whose producer is of no use once an EndTxn has failed.
@@ -36,7 +37,7 @@ func (s *Server) endTxn(c *call, req *kmsg.EndTxnRequest) {
 			ctx, cancel := c.conn.storeContext()
 			defer cancel()
 			var err error
-			if end.Spare, err = s.backend.ProducerIDs.NewProducerID(ctx); err != nil {
+			if end.Spare, err = s.newProducerID(ctx, format.Transactors); err != nil {
 				return shard.Refused[transaction.Epoch](kerr.CoordinatorLoadInProgress)
 			}
 		}

@@ -15,7 +15,7 @@ import (
 	"driftlog/internal/log/part"
 )
 
-const pendingMemberVersion, pendingByIDVersion = 3, 6
+const pendingMemberVersion, pendingAddsItselfVersion, pendingByIDVersion = 3, 5, 6
 
 // txnOffsetCommit keeps its connection's order, as offsetCommit does.
 func (s *Server) txnOffsetCommit(c *call, req *kmsg.TxnOffsetCommitRequest) {
@@ -23,7 +23,7 @@ func (s *Server) txnOffsetCommit(c *call, req *kmsg.TxnOffsetCommitRequest) {
 	defer cancel()
 	finder := s.newTopicFinder(ctx, auth.Read)
 	pend := group.PendRequest{
-		Group: req.Group, From: group.Identity{Generation: group.NoGeneration},
+		Group: req.Group, From: group.Identity{Generation: group.NoGeneration}, NeedsAdd: req.Version < pendingAddsItselfVersion,
 		Producer: part.Producer{TransactionalID: req.TransactionalID, ID: req.ProducerID, Epoch: req.ProducerEpoch},
 	}
 	if req.Version >= pendingMemberVersion {
@@ -57,11 +57,15 @@ func (s *Server) txnOffsetCommit(c *call, req *kmsg.TxnOffsetCommitRequest) {
 
 	c.RaiseCharge(c.Charged() + footprintOf(req).bytes() + len(pend.Commits)*(commitBytes+len(req.Group)))
 	pending := shard.Refused[[]error](kerr.OperationNotAttempted) // which no partition then shows
-	if len(pend.Commits) > 0 {
+	attempt, unrecorded := c.beginCommits(ctx, req.Group, pend.From, pend.Commits, true)
+	if unrecorded != nil {
+		pending = shard.Refused[[]error](errNotRecorded)
+	} else if len(pend.Commits) > 0 {
 		pending = c.groups().Pend(pend)
 	}
 	renewal, isKafkaJS := c.request().RenewalCode(), c.request().SentOnce()
 	replyWhenStored(s, c, pending, func(errs []error, err error) kmsg.Response {
+		attempt.end(s.ctx, errs, err)
 		shared := renewal
 		if renewal == 0 || !c.conn.renew(err) {
 			shared = compat.OffsetsCode(c.conn.transactionCode(err, false), isKafkaJS)
@@ -100,9 +104,9 @@ func putRefusalLast(resp *kmsg.TxnOffsetCommitResponse, such func(code int16) bo
 
 func (s *Server) pendRefusal(caller *auth.Session, pend group.PendRequest) int16 {
 	switch id := pend.Producer.TransactionalID; {
-	case !caller.Allows(auth.Write, auth.TransactionalID(id)):
+	case !caller.Authorize(auth.Write, auth.TransactionalID(id)):
 		return codeTransactionDenied
-	case !caller.Allows(auth.Read, auth.Group(pend.Group)):
+	case !caller.Authorize(auth.Read, auth.Group(pend.Group)):
 		return codeGroupDenied
 	case !transaction.ValidID(id):
 		return kerr.InvalidRequest.Code

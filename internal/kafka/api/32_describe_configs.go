@@ -52,7 +52,9 @@ var brokerNames = map[string]string{
 
 func asBrokers[Of any](settings []catalog.Setting[Of]) (defaults []fixedSetting) {
 	for _, s := range settings {
-		defaults = append(defaults, fixedSetting{Name: cmp.Or(brokerNames[s.Name], s.Name), Default: s.Default, Doc: s.Doc})
+		if s.Name != catalog.RequireIdempotence && s.Name != catalog.CompressionType { // the cluster has its own
+			defaults = append(defaults, fixedSetting{Name: cmp.Or(brokerNames[s.Name], s.Name), Default: s.Default, Doc: s.Doc})
+		}
 	}
 	return defaults
 }
@@ -67,11 +69,11 @@ func (k resourceKey) check(caller *auth.Session, op auth.Operation) error {
 	switch k.kind {
 	case kmsg.ConfigResourceTypeTopic:
 	case kmsg.ConfigResourceTypeBroker:
-		if !caller.Allows(op, auth.Cluster) {
+		if !caller.Authorize(op, auth.Cluster) {
 			return errClusterDenied
 		}
 	case kmsg.ConfigResourceTypeGroupConfig:
-		if !caller.Allows(op, auth.Group(k.name)) {
+		if !caller.Authorize(op, auth.Group(k.name)) {
 			return compat.Refuse(codeGroupDenied, "no ACL allows this on the group")
 		}
 		if k.name == "" {
@@ -140,30 +142,34 @@ func (s *Server) settingsOf(key resourceKey, finder *topicFinder) ([]describedSe
 		if err := finder.refresh(); err != nil {
 			return nil, err
 		}
-		return s.describeBroker(key.name)
+		return s.describeBroker(connOf(finder.ctx), key.name)
 	}
 	topic, err := finder.newest(wire.TopicRef{Name: key.name})
 	if err != nil {
 		return nil, err
 	}
-	return describeTopic(topic.Overrides), nil
+	return s.describeTopic(topic.Overrides), nil
 }
 
 // topicDefaults are shared, since one answer can describe thousands of topics.
 var topicDefaults = describeSettings(catalog.KnownSettings, nil, kmsg.ConfigSourceDefaultConfig)
 
-func describeTopic(overrides map[string]string) []describedSetting {
-	return withOverrides(topicDefaults, overrides, kmsg.ConfigSourceDynamicTopicConfig)
+func (s *Server) describeTopic(overrides map[string]string) []describedSetting {
+	defaults := topicDefaults
+	if value, given := s.backend.Topics.ClusterSettings().Overrides[catalog.CompressionType]; given {
+		defaults = withOverrides(defaults, map[string]string{catalog.CompressionType: value}, kmsg.ConfigSourceDynamicDefaultBrokerConfig)
+	}
+	return withOverrides(defaults, overrides, kmsg.ConfigSourceDynamicTopicConfig)
 }
 
 // describeBroker takes an id. With none it gives only what has been set for the cluster, as Kafka does.
-func (s *Server) describeBroker(id string) ([]describedSetting, error) {
+func (s *Server) describeBroker(c *conn, id string) ([]describedSetting, error) {
 	cluster := s.backend.Topics.ClusterSettings()
 	settings := describeSettings(cluster.Known(), cluster.Overrides, kmsg.ConfigSourceDynamicDefaultBrokerConfig)
 	if id == "" {
 		return slices.DeleteFunc(settings, func(s describedSetting) bool { return s.IsDefault }), nil
 	}
-	brokers := s.newRouteView().brokers
+	brokers, self := c.route.Brokers()
 	i := slices.IndexFunc(brokers, func(b wire.Broker) bool { return strconv.Itoa(int(b.ID)) == id })
 	if i < 0 {
 		return nil, compat.Refuse(kerr.InvalidRequest.Code, "no such broker")
@@ -176,7 +182,7 @@ func (s *Server) describeBroker(id string) ([]describedSetting, error) {
 	if broker.Zone != "" {
 		flags["broker.rack"] = broker.Zone
 	}
-	if broker.ID == s.backend.Routes.Self().ID { // clients ask each about itself
+	if broker.ID == self.ID && c.door() == nil { // clients ask each about itself
 		flags["listeners"] = s.config.listener(s.config.Listen)
 	}
 	settings = append(settings, describeFixed(brokerSettings, flags)...)

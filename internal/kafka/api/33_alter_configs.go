@@ -5,11 +5,13 @@ package api
 import (
 	"cmp"
 	"context"
+	"maps"
 
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"driftlog/internal/auth"
+	"driftlog/internal/catalog"
 	"driftlog/internal/kafka/compat"
 	"driftlog/internal/kafka/wire"
 )
@@ -22,7 +24,8 @@ func (s *Server) alterConfigs(ctx context.Context, req *kmsg.AlterConfigsRequest
 	altering := s.newAlteration(ctx, repeats(req.Resources, keyOf), req.ValidateOnly)
 	resp.Resources = sideBySide(req.Resources, func(asked kmsg.AlterConfigsRequestResource) kmsg.AlterConfigsResponseResource {
 		err := altering.configure(keyOf(asked), func(overrides map[string]string) {
-			clear(overrides)
+			// A tool that knows nothing of the protection must not lift it.
+			maps.DeleteFunc(overrides, func(name, value string) bool { return name != catalog.Protection || value != "true" })
 			for _, config := range asked.Configs {
 				if config.Value != nil {
 					overrides[config.Name] = *config.Value
@@ -76,6 +79,18 @@ func (a alteration) configure(key resourceKey, edit func(overrides map[string]st
 	topic, err := finder.newest(wire.TopicRef{Name: key.name})
 	if err != nil {
 		return err
+	}
+	changed := map[string]string{}
+	maps.Copy(changed, topic.Overrides)
+	edit(changed)
+	if source, imported := topic.Overrides[catalog.ImportSource]; imported && changed[catalog.ImportSource] == "" {
+		changed[catalog.ImportSource] = source // it outlives the cutover, and AlterConfigs leaves out what it does not name
+	}
+	if err := mayChangeImport(finder.caller, topic.Overrides, changed); err != nil {
+		return err
+	}
+	if !finder.caller.Allows(auth.Alter, auth.Cluster) {
+		edit = sparingImport(edit)
 	}
 	return a.admin.ConfigureTopic(finder.ctx, topic.ID, edit, a.dryRun)
 }

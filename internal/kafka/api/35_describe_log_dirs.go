@@ -1,5 +1,6 @@
 // DescribeLogDirs, v0 to v4. It is how tools learn a topic's size. A node has no disk, so it shows
 // one folder of unknown capacity, with the partitions that it owns.
+// A door's broker shows those that it leads.
 
 package api
 
@@ -72,7 +73,7 @@ func (s *Server) logDir(ctx context.Context, finder *topicFinder, req *kmsg.Desc
 	dir.Dir = logDirName
 	questions := lookups{finder: finder}
 	size := lane.Lookup{Question: lane.Size, LeaderEpoch: lane.AnyLeaderEpoch}
-	wanted := askedPartitions(req)
+	wanted, share := askedPartitions(req), connOf(ctx).route.Share()
 	for _, topic := range s.backend.Topics.AllTopics() {
 		for index := range topic.Partitions() {
 			_, asked := slices.BinarySearch(wanted[topic.Name], index)
@@ -80,7 +81,11 @@ func (s *Server) logDir(ctx context.Context, finder *topicFinder, req *kmsg.Desc
 				continue
 			}
 			p := format.Partition{Topic: topic.ID, Index: index}
-			if owner, _, owned := s.backend.Routes.Leader(p); !owned || owner.ID != s.backend.Routes.Self().ID {
+			if share != nil {
+				if !share.Has(p) {
+					continue
+				}
+			} else if owner, _, owned := s.backend.Routes.Leader(p); !owned || owner.ID != s.backend.Routes.Self().ID {
 				if !owned || tries.awaited[p] || s.backend.Routes.JustLeft(p) {
 					dir.ErrorCode, tries.awaited[p] = kerr.KafkaStorageError.Code, true
 				}
@@ -88,13 +93,12 @@ func (s *Server) logDir(ctx context.Context, finder *topicFinder, req *kmsg.Desc
 					tries.foreign[p] = true
 				}
 				continue
-			}
-			if tries.foreign[p] || tries.stalled && s.backend.Routes.JustLeft(p) {
+			} else if tries.foreign[p] || tries.stalled && s.backend.Routes.JustLeft(p) {
 				dir.ErrorCode = kerr.KafkaStorageError.Code
 				continue
 			}
 			questions.ask(topic.Name, index, size, func(answer lane.Lookup, code int16) {
-				if code != 0 || !s.owns(p) { // a replica answers for a lane that has been lost
+				if code != 0 || share == nil && !s.owns(p) { // a replica answers for a lane that has been lost
 					dir.ErrorCode, tries.awaited[p] = kerr.KafkaStorageError.Code, true
 					return
 				}

@@ -23,7 +23,7 @@ var (
 
 func (s *Server) listPartitionReassignments(ctx context.Context, _ *kmsg.ListPartitionReassignmentsRequest) kmsg.Response {
 	resp := kmsg.NewPtrListPartitionReassignmentsResponse()
-	if !callerOf(ctx).Allows(auth.Describe, auth.Cluster) {
+	if !callerOf(ctx).Authorize(auth.Describe, auth.Cluster) {
 		resp.ErrorCode, resp.ErrorMessage = adminOutcome(errClusterDenied)
 	}
 	return resp

@@ -7,6 +7,7 @@ import (
 
 	"github.com/twmb/franz-go/pkg/kmsg"
 
+	"driftlog/internal/audit"
 	"driftlog/internal/auth"
 	"driftlog/internal/coordinator/group"
 	"driftlog/internal/kafka/compat"
@@ -21,6 +22,7 @@ func (s *Server) offsetDelete(ctx context.Context, req *kmsg.OffsetDeleteRequest
 	deletion := group.DeleteCommitsRequest{Group: req.Group}
 	resp := kmsg.NewPtrOffsetDeleteResponse()
 	var codes []*int16 // of each of deletion.Partitions
+	var changes []partitionChange
 	for _, topic := range req.Topics {
 		outcomes := make([]kmsg.OffsetDeleteResponseTopicPartition, len(topic.Partitions))
 		for i, asked := range topic.Partitions {
@@ -28,12 +30,20 @@ func (s *Server) offsetDelete(ctx context.Context, req *kmsg.OffsetDeleteRequest
 			outcomes[i].Partition, outcomes[i].ErrorCode = asked.Partition, code
 			if code == 0 {
 				codes, deletion.Partitions = append(codes, &outcomes[i].ErrorCode), append(deletion.Partitions, p)
+				changes = append(changes, partitionChange{topic.Topic, asked.Partition, audit.Details{}})
 			}
 		}
 		resp.Topics = append(resp.Topics, kmsg.OffsetDeleteResponseTopic{Topic: topic.Topic, Partitions: outcomes})
 	}
-	errs, err := ifAllowed(callerOf(ctx), auth.Delete, req.Group, callOf(ctx).groups().DeleteCommits, deletion).Wait(ctx)
+	if !callerOf(ctx).Authorize(auth.Delete, auth.Group(req.Group)) {
+		return &kmsg.OffsetDeleteResponse{ErrorCode: codeGroupDenied}
+	}
+	attempt, err := s.beginOnPartitions(ctx, audit.Record{Action: "offsets.delete", Resource: "group", Name: req.Group}, changes)
 	if err != nil {
+		return &kmsg.OffsetDeleteResponse{ErrorCode: errNotRecorded.Code}
+	}
+	errs, err := callOf(ctx).groups().DeleteCommits(deletion).Wait(ctx)
+	if attempt.end(ctx, errs, err); err != nil {
 		return &kmsg.OffsetDeleteResponse{ErrorCode: compat.GroupCode(err)}
 	}
 	for i, err := range errs {

@@ -10,6 +10,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"driftlog/internal/auth"
+	"driftlog/internal/format"
 	"driftlog/internal/kafka/compat"
 	"driftlog/internal/kafka/wire"
 	"driftlog/internal/log/lane"
@@ -54,12 +55,13 @@ func (s *Server) describeProducers(ctx context.Context, req *kmsg.DescribeProduc
 			}
 			partition, code := finder.partition(key.Topic, index)
 			asked[key], partitions = true, append(partitions, kmsg.DescribeProducersResponseTopicPartition{Partition: index, ErrorCode: code})
-			if code == 0 {
+			if code == 0 && partition != format.AuditPartition {
 				questions, answers = append(questions, lane.ProducerListing{Partition: partition, MaxOthers: others}), append(answers, &partitions[len(partitions)-1])
 			}
 		}
 		resp.Topics[i] = kmsg.DescribeProducersResponseTopic{Topic: topic.Topic, Partitions: partitions}
 	}
+	awaitOwnersAtDoor(ctx)
 	s.backend.ProducerDescriber.DescribeProducers(ctx, questions)
 	now := time.Now()
 	for i, answered := range questions {

@@ -1,4 +1,5 @@
 // ListTransactions, v0 to v2. A node lists the ids for which FindCoordinator names it; clients ask every node.
+// A door's broker lists a fixed share of the shards.
 
 package api
 
@@ -36,7 +37,7 @@ func (s *Server) listTransactions(ctx context.Context, req *kmsg.ListTransaction
 		return resp
 	}
 
-	listings, err := callOf(ctx).transactions().List(ctx, callOf(ctx).repeater(), list)
+	listings, err := callOf(ctx).transactionListings(ctx, list)
 	if err != nil {
 		// Clients retry a listing on this code, and not on NOT_COORDINATOR.
 		return &kmsg.ListTransactionsResponse{ErrorCode: kerr.CoordinatorLoadInProgress.Code}
@@ -77,4 +78,12 @@ func matchingIDs(pattern string, listings []transaction.Listing) (matching []tra
 		_, matches := slices.BinarySearch(ids, l.ID)
 		return !matches
 	}), 0
+}
+
+func (c *call) transactionListings(ctx context.Context, list transaction.ListRequest) ([]transaction.Listing, error) {
+	if share := c.conn.route.Share(); share != nil {
+		c.conn.server.backend.Routes.AwaitOwners(ctx)
+		return c.transactions().ListShards(ctx, share.Shards(), list)
+	}
+	return c.transactions().List(ctx, c.repeater(), list)
 }

@@ -26,7 +26,7 @@ func (s *Server) weighStanding(_ *call, req *kmsg.ConsumerGroupHeartbeatRequest)
 func (s *Server) consumerGroupHeartbeat(c *call, req *kmsg.ConsumerGroupHeartbeatRequest) {
 	reconnected := c.conn.client.NoteMember()
 	if c.noteMember(); req.MemberEpoch < 0 {
-		raise(&s.config.Visits.quit)
+		raise(&c.conn.visits.quit)
 	}
 	if req.MemberEpoch > group.JoinEpoch && c.redirectsMember(req.Group) {
 		c.reply(standingResponse(group.Standing{}, kerr.NotCoordinator))
@@ -63,6 +63,8 @@ func (s *Server) consumerGroupHeartbeat(c *call, req *kmsg.ConsumerGroupHeartbea
 	ask := c.groups().ConsumerHeartbeat
 	if req.MemberEpoch < group.JoinEpoch {
 		ask = asLeave(c, ask)
+	} else {
+		ask = unlessRefused(c.conn, req.Group, ask)
 	}
 	replyWhenStored(s, c, ifAllowed(caller, auth.Read, req.Group, ask, beat), func(standing group.Standing, err error) kmsg.Response {
 		resp := standingResponse(standing, c.conn.coordinatorError(err))
@@ -77,7 +79,7 @@ func (s *Server) consumerGroupHeartbeat(c *call, req *kmsg.ConsumerGroupHeartbea
 }
 
 func mayDescribeAll(caller *auth.Session, topics []string) bool {
-	return !slices.ContainsFunc(topics, func(name string) bool { return !caller.Allows(auth.Describe, auth.Topic(name)) })
+	return !slices.ContainsFunc(topics, func(name string) bool { return !caller.Authorize(auth.Describe, auth.Topic(name)) })
 }
 
 func standingResponse(standing group.Standing, err error) *kmsg.ConsumerGroupHeartbeatResponse {

@@ -22,7 +22,7 @@ func (s *Server) weighConfigResources(*call, *kmsg.ListConfigResourcesRequest) (
 
 func (s *Server) listConfigResources(ctx context.Context, req *kmsg.ListConfigResourcesRequest) kmsg.Response {
 	resp := kmsg.NewPtrListConfigResourcesResponse()
-	if !callerOf(ctx).Allows(auth.DescribeConfigs, auth.Cluster) {
+	if !callerOf(ctx).Authorize(auth.DescribeConfigs, auth.Cluster) {
 		resp.ErrorCode = errClusterDenied.Code
 		return resp
 	}
@@ -33,7 +33,8 @@ func (s *Server) listConfigResources(ctx context.Context, req *kmsg.ListConfigRe
 		resp.ConfigResources = append(resp.ConfigResources, kmsg.ListConfigResourcesResponseConfigResource{Name: name, Type: int8(kind)})
 	}
 	if wants(kmsg.ConfigResourceTypeBroker) {
-		for _, broker := range s.newRouteView().brokers {
+		brokers, _ := connOf(ctx).route.Brokers()
+		for _, broker := range brokers {
 			list(kmsg.ConfigResourceTypeBroker, strconv.Itoa(int(broker.ID)))
 		}
 	}

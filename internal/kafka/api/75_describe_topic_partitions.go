@@ -73,7 +73,7 @@ func (s *Server) topicsToDescribe(ctx context.Context, req *kmsg.DescribeTopicPa
 
 func (s *Server) describePartitions(view steer.Leaders, found foundTopic, first, most int32) kmsg.DescribeTopicPartitionsResponseTopic {
 	t := kmsg.NewDescribeTopicPartitionsResponseTopic()
-	t.Topic, t.ErrorCode = &found.ref.Name, found.code
+	t.Topic, t.ErrorCode, t.IsInternal = &found.ref.Name, found.code, found.internal()
 	if found.topic != nil {
 		t.TopicID = found.topic.UUID
 	}

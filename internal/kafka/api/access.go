@@ -53,7 +53,7 @@ func (c *call) caller() *auth.Session { return c.conn.caller.Load() }
 // ifAllowed asks the coordinator about a group only if the client may do this to it.
 func ifAllowed[Request, Answer any](caller *auth.Session, op auth.Operation, name string,
 	ask func(Request) shard.Pending[Answer], req Request) shard.Pending[Answer] {
-	if !caller.Allows(op, auth.Group(name)) {
+	if !caller.Authorize(op, auth.Group(name)) {
 		return shard.Refused[Answer](kerr.GroupAuthorizationFailed)
 	}
 	return ask(req)

@@ -211,6 +211,23 @@ func TestANodeThatOnlyStallsLosesNoClient(t *testing.T) {
 	})
 }
 
+func TestProducersLeaveASilentOwnerAsSoonAsItsLaneIsTaken(t *testing.T) {
+	inVirtualTime(t, Config{}, func(t *testing.T, s *testServer) {
+		s.fake.change(func() { s.fake.idle, s.fake.crewOwner = []wire.Broker{otherBroker}, otherBroker.ID })
+		c := s.dialAs("kgo", "v1.22.4")
+		time.Sleep(2 * steer.ObserveInterval)
+		s.fake.change(func() { s.fake.idle, s.fake.silent, s.fake.crewOwner = nil, []int32{otherBroker.ID}, -1 })
+		for _, taken := range []bool{false, true} {
+			time.Sleep(2 * steer.ObserveInterval)
+			s.fake.change(func() { s.fake.raises++ })
+			if refused, _ := c.hintOf(); refused != taken {
+				t.Errorf("with the lane taken (%v), it was refused: %v", taken, refused)
+			}
+			s.fake.change(func() { s.fake.crewOwner = 0 })
+		}
+	})
+}
+
 func TestJavaIsToldOfASilentNodeUntilItIsToldToRebootstrap(t *testing.T) {
 	inVirtualTime(t, Config{HealthyBootstrap: true}, func(t *testing.T, s *testServer) {
 		c := s.dial()

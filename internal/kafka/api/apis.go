@@ -9,6 +9,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/twmb/franz-go/pkg/kmsg"
 
+	"driftlog/internal/audit"
 	"driftlog/internal/auth"
 	"driftlog/internal/kafka/transport"
 	"driftlog/internal/kafka/wire"
@@ -40,7 +41,7 @@ func servedAPIs() []api {
 		{kmsg.DescribeLogDirs, 0, 4, reads, weighed(concurrent((*Server).describeLogDirs), (*Server).weighLogDirs)},
 
 		{kmsg.CreateTopics, 0, 7, changes, weighed(admin((*Server).createTopics), (*Server).weighCreations)},
-		{kmsg.DeleteTopics, 0, 6, changes, admin((*Server).deleteTopics)},
+		{kmsg.DeleteTopics, 0, 6, changes, weighed(admin((*Server).deleteTopics), (*Server).weighTrash)},
 		{kmsg.DeleteRecords, 0, 2, changesOrRefuses, admin((*Server).deleteRecords)},
 		{kmsg.CreatePartitions, 0, 3, changes, admin((*Server).createPartitions)},
 		{kmsg.DescribeConfigs, 0, 4, reads, counted(weighed(concurrent((*Server).describeConfigs), (*Server).weighDescribedConfigs), (*wire.ItemCounter).DescribeConfigs)},
@@ -55,7 +56,8 @@ func servedAPIs() []api {
 		{kmsg.SASLAuthenticate, 0, 2, reads, loggingIn((*Server).saslAuthenticate)},
 		{kmsg.DescribeUserSCRAMCredentials, 0, 0, reads, weighed(aboutUsers(auth.Describe), (*Server).weighPolicy)},
 		{kmsg.AlterUserSCRAMCredentials, 0, 0, changes, aboutUsers(auth.Alter)},
-		{kmsg.DescribeClientQuotas, 0, 1, reads, concurrent((*Server).describeClientQuotas)},
+		{kmsg.DescribeClientQuotas, 0, 1, reads, weighed(aboutUsers(auth.DescribeConfigs), (*Server).weighQuotas)},
+		{kmsg.AlterClientQuotas, 0, 1, changes, aboutUsers(auth.AlterConfigs)},
 		{kmsg.DescribeACLs, 1, 3, reads, weighed(aboutACLs(auth.Describe), (*Server).weighPolicy)},
 		{kmsg.CreateACLs, 1, 3, changes, aboutACLs(auth.Alter)},
 		{kmsg.DeleteACLs, 1, 3, changes, weighed(aboutACLs(auth.Alter), (*Server).weighPolicy)},
@@ -197,6 +199,9 @@ type callKey struct{}
 
 // within returns the context for the call's handler.
 func (c *call) within(ctx context.Context) context.Context {
+	if c.permit != nil {
+		ctx = audit.By(ctx, c.actor())
+	}
 	return pause.With(context.WithValue(ctx, callKey{}, c), c.permit)
 }
 

@@ -176,7 +176,7 @@ func (f *flushingBackend) Append(appends []lane.Append) {
 }
 
 // Read gives each partition what one flush holds at 150,000 events a second into 512.
-func (f *flushingBackend) Read(_ context.Context, reads []lane.Read, _ int) <-chan struct{} {
+func (f *flushingBackend) Read(_ context.Context, reads []lane.Read, _ int) lane.Watch {
 	const bytes = 7000
 	f.requests.Add(1)
 	f.bytes.Add(int64(bytes * len(reads)))
@@ -184,7 +184,7 @@ func (f *flushingBackend) Read(_ context.Context, reads []lane.Read, _ int) <-ch
 		from := rand.N(len(f.segment) - bytes)
 		reads[i].Batches, reads[i].Bytes = append(reads[i].Batches, f.segment[from:from+bytes]), bytes
 	}
-	return nil
+	return lane.Watch{}
 }
 
 type usage struct {
@@ -236,3 +236,8 @@ func (promptBackend) Append(appends []lane.Append) {
 		appends[i].Waiter.Done()
 	}
 }
+
+var defaultSettings = new(catalog.Snapshot).ClusterSettings()
+
+// ClusterSettings parses nothing, as a node's does not.
+func (*flushingBackend) ClusterSettings() catalog.ClusterSettings { return defaultSettings }

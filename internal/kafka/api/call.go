@@ -89,6 +89,7 @@ func (c *call) Start() error {
 func (c *call) count() {
 	c.noteRequest()
 	c.api.requests.Inc()
+	c.chargeRequest()
 }
 
 // request is the call, for the packages that decide what its client is told.
@@ -111,6 +112,7 @@ func (c *call) readHeader() (body []byte, err error) {
 		c.clientID = string(clientID)
 		if len(clientID) <= maxKeptClientIDBytes {
 			c.conn.clientID = c.clientID
+			c.noteClientID()
 		}
 	} else {
 		c.clientID = c.conn.clientID
@@ -155,6 +157,7 @@ func (c *call) reply(resp kmsg.Response) {
 
 func (c *call) encodeAndAnswer(resp kmsg.Response) {
 	resp.SetVersion(c.version)
+	c.throttle(resp)
 	if metadata, encodesItself := resp.(metadataReply); encodesItself {
 		metadata.encodeReply(c)
 	} else if encoded := withValidText(resp).AppendTo(c.beginReply().Buf); encoded != nil {
@@ -165,6 +168,7 @@ func (c *call) encodeAndAnswer(resp kmsg.Response) {
 	if c.origin != nil { // now, since the client may be slow to take the reply
 		c.origin.Close()
 	}
+	c.chargeReply()
 	c.ChargeForReply()
 	c.Answer()
 }

@@ -17,7 +17,10 @@ var adminCodes = []compat.ErrorCode{
 	{Err: catalog.ErrBadName, Code: kerr.InvalidTopicException},
 	{Err: catalog.ErrBadPartitions, Code: kerr.InvalidPartitions},
 	{Err: catalog.ErrBadSetting, Code: kerr.InvalidConfig},
+	{Err: catalog.ErrNotInTrash, Code: kerr.UnknownTopicID},
+	{Err: catalog.ErrProtected, Code: kerr.PolicyViolation},
 	{Err: catalog.ErrFull, Code: kerr.PolicyViolation},
+	{Err: catalog.ErrOverQuota, Code: kerr.PolicyViolation},
 	{Err: format.ErrTooLarge, Code: kerr.PolicyViolation},
 	{Err: format.ErrNotRaised, Code: kerr.InvalidConfig},
 }

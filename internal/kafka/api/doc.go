@@ -17,6 +17,6 @@
 // The other files are what the APIs share:
 //
 //	connections   server.go, drain.go, visits.go, workarounds.go
-//	requests      order.go, weights.go, woken.go, access.go
+//	requests      order.go, weights.go, woken.go, access.go, quotas.go
 //	answers       topics.go, admin.go, groups.go, transactions.go, lookups.go, codes.go
 package api

@@ -24,13 +24,8 @@ func (s *Server) PauseProducers(ctx context.Context) (dismiss func()) {
 	}
 }
 
-func (s *Server) connsWhere(chosen func(*steer.PauseState) bool) (conns []*conn) {
-	for _, protocol := range s.transport.Protocols() {
-		if c := protocol.(*conn); chosen(c.pause) {
-			conns = append(conns, c)
-		}
-	}
-	return conns
+func (s *Server) connsWhere(chosen func(*steer.PauseState) bool) []*conn {
+	return slices.DeleteFunc(s.conns(), func(c *conn) bool { return !chosen(c.pause) })
 }
 
 // closeWhenIdle closes each connection once its client has had time to read its last replies, unless one of those has paused it.

@@ -182,7 +182,7 @@ func TestAStoppingNodeThatLingersTakesTheBatchesOfAProducerThatWasIdle(t *testin
 			synctest.Wait()
 			var held []*lane.Append
 			s.fake.change(func() { held, s.fake.ownerless = s.fake.held, nil })
-			if len(held) != 4 || slices.ContainsFunc(held, func(a *lane.Append) bool { return !a.Reversible }) {
+			if len(held) != 4 || slices.ContainsFunc(held, func(a *lane.Append) bool { return !a.Lingers }) {
 				t.Fatalf("%d of 4 batches are taken, or not all are to be passed on", len(held))
 			}
 			ctx, cancel := context.WithTimeout(t.Context(), time.Second)

@@ -31,7 +31,7 @@ var otherBroker = wire.Broker{ID: 2, Host: "other", Port: 9092, Zone: "b"}
 type fakeBackend struct {
 	inDoubt atomic.Bool
 
-	wide steer.WideClients
+	wide *steer.WideClients
 	// catchUp is set while the node is behind.
 	catchUp atomic.Pointer[func() error]
 	// noGroupOwner is set while no group has an owner.
@@ -73,8 +73,10 @@ type fakeBackend struct {
 	steered                 map[format.Partition]bool // to otherBroker
 	storeless               bool
 	silent, shunned, spared []int32
-	raises                  int32
-	idle                    []wire.Broker // listed, and leading nothing
+	// crewOwner is the owner that steering is told of, if that is not this node.
+	crewOwner int32
+	raises    int32
+	idle      []wire.Broker // listed, and leading nothing
 
 	lingers     atomic.Bool
 	coordinator atomic.Pointer[wire.Broker] // if it is another
@@ -105,6 +107,7 @@ func newFakeBackend() *fakeBackend {
 		self: wire.Broker{ID: 1, Host: "self", Port: 9092}, topics: map[string]*catalog.Topic{},
 		logs: map[format.Partition][][]byte{}, changed: make(chan struct{}), unseen: map[string]bool{},
 		faults: map[format.Partition]error{}, loading: map[format.Partition]bool{}, moved: map[format.Partition]bool{},
+		wide: new(steer.WideClients),
 	}
 }
 
@@ -238,6 +241,7 @@ func (b *fakeBackend) ClusterSettings() catalog.ClusterSettings {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	settings, _ := catalog.ParseClusterSettings(b.overrides)
+	settings.Merges = true
 	return settings
 }
 
@@ -294,7 +298,7 @@ func (b *fakeBackend) DeleteTopic(_ context.Context, id format.TopicID) error {
 func (b *fakeBackend) ClusterID() string { return "fake" }
 func (b *fakeBackend) Self() wire.Broker { return b.self }
 
-func (b *fakeBackend) Coordinator(context.Context, string) (wire.Broker, bool) {
+func (b *fakeBackend) Coordinator(context.Context, string, bool) (wire.Broker, bool) {
 	return *cmp.Or(b.coordinator.Load(), &b.self), true
 }
 
@@ -315,7 +319,7 @@ func (b *fakeBackend) Brokers() []wire.Broker {
 func (b *fakeBackend) Nodes() steer.Nodes {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	crew, epoch, spared := steer.Crew{Owner: b.self.ID}, fakeLeaderEpoch+b.raises, b.spared
+	crew, epoch, spared := steer.Crew{Owner: cmp.Or(b.crewOwner, b.self.ID)}, fakeLeaderEpoch+b.raises, b.spared
 	for _, member := range b.idle {
 		crew.Members = append(crew.Members, member.ID)
 	}
@@ -456,7 +460,7 @@ func (b *fakeBackend) end(p format.Partition) int64 {
 	return 0
 }
 
-func (b *fakeBackend) Read(_ context.Context, reads []lane.Read, maxBytes int) <-chan struct{} {
+func (b *fakeBackend) Read(_ context.Context, reads []lane.Read, maxBytes int) lane.Watch {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	total := 0
@@ -483,7 +487,7 @@ func (b *fakeBackend) Read(_ context.Context, reads []lane.Read, maxBytes int) <
 			}
 		}
 	}
-	return b.changed
+	return lane.Watch{Changed: b.changed}
 }
 
 // DeleteRecords deletes nothing. Its answer shows what was asked.
@@ -541,11 +545,12 @@ func (b *fakeBackend) ServesZone(zone string, _ format.Partition) bool { return 
 
 func (b *fakeBackend) Sent([]lane.Read) {}
 
-func (b *fakeBackend) WideNodes(client compat.Client) []int32 {
-	if !slices.Contains(b.wide.Keys(time.Now()), uint32(client.Key)) {
-		return nil
+func (b *fakeBackend) WideNodes(client compat.Client) ([]int32, steer.Width) {
+	keys := slices.DeleteFunc(b.wide.Keys(time.Now()), func(key uint32) bool { return key != uint32(client.Key) })
+	if len(keys) == 0 {
+		return nil, 0
 	}
-	return []int32{b.Self().ID}
+	return []int32{b.Self().ID}, steer.Width(len(keys))
 }
 
 // backendOf has one fake play every part.

@@ -18,6 +18,7 @@ func (b *fakeBackend) TopicByID(id format.TopicID) *catalog.Topic { return b.cop
 
 // TopicDeleted may always say no, as a node that is behind does.
 func (b *fakeBackend) TopicDeleted(format.TopicID) bool { return false }
+func (b *fakeBackend) TopicTrashed(format.TopicID) bool { return false }
 
 // fakeGroups is a real coordinator of every shard, over a chain that commits at once.
 type fakeGroups struct {

@@ -14,6 +14,7 @@ import (
 	"driftlog/internal/coordinator/group"
 	"driftlog/internal/coordinator/shard"
 	"driftlog/internal/kafka/compat"
+	"driftlog/internal/kafka/steer"
 	"driftlog/internal/log/lane"
 	"driftlog/internal/timing"
 )
@@ -43,8 +44,13 @@ func groupTopicCode(code int16) int16 {
 
 // replyWhenStored answers a call that waits for nothing but the store.
 func replyWhenStored[Answer any](s *Server, c *call, pending shard.Pending[Answer], respond func(Answer, error) kmsg.Response) {
+	whenStored(s, c, pending, func(answer Answer, err error) { c.reply(respond(answer, err)) })
+}
+
+// whenStored is for a call whose reply may wait for more. then must not block.
+func whenStored[Answer any](s *Server, c *call, pending shard.Pending[Answer], then func(Answer, error)) {
 	if pending.Ready() { // as heartbeats are
-		c.reply(respond(pending.Wait(s.ctx)))
+		then(pending.Wait(s.ctx))
 		return
 	}
 	c.RaiseCharge(c.Charged() + goroutineBytes)
@@ -55,7 +61,7 @@ func replyWhenStored[Answer any](s *Server, c *call, pending shard.Pending[Answe
 		if blocksReads != nil {
 			defer makeWay(ctx, blocksReads, origin, cancel).Stop()
 		}
-		c.reply(respond(pending.Wait(ctx)))
+		then(pending.Wait(ctx))
 	}()
 }
 
@@ -140,7 +146,9 @@ func identity(member string, instance *string, generation int32) group.Identity 
 }
 
 // client has the slash with which Java prints an address, and which tools expect.
-func (c *call) client() group.Client { return group.Client{ID: c.clientID, Host: "/" + c.conn.Host()} }
+func (c *call) client() group.Client {
+	return group.Client{ID: c.clientID, Host: "/" + c.conn.client.Machine()}
+}
 
 func fromMillis(millis int32) time.Duration { return time.Duration(millis) * time.Millisecond }
 
@@ -171,7 +179,12 @@ type groupState struct {
 
 // coordinatorError takes the outcome of a request to a coordinator, and returns the one to give.
 func (c *conn) coordinatorError(err error) error {
-	return c.route.CoordinatorError(err, c.server.now())
+	given := c.route.CoordinatorError(err, c.server.now())
+	if given == steer.ErrReset {
+		c.Reset("no way to its coordinator")
+		return err
+	}
+	return given
 }
 
 // redirectsMember reports whether to refuse a heartbeat, so that its member looks for its coordinator.

@@ -53,6 +53,9 @@ func startServer(t testing.TB, config Config, listener net.Listener, connect fun
 		t.Fatal(err)
 	}
 	config.Logger = slog.New(slog.DiscardHandler)
+	if config.Wide != nil {
+		fake.wide = config.Wide
+	}
 	groups := newFakeGroups(fake)
 	config.Groups = groups.Coordinator
 	config.Transactions = groups.transactions

@@ -25,6 +25,10 @@ func (l *lookups) ask(topic string, index int32, question lane.Lookup, answer fu
 		answer(noAnswer, code)
 		return
 	}
+	if question.LeaderEpoch, code = connOf(l.finder.ctx).route.CheckEpoch(question.Partition.Topic, question.LeaderEpoch); code != 0 {
+		answer(noAnswer, code)
+		return
+	}
 	l.asked, l.answers = append(l.asked, question), append(l.answers, answer)
 }
 

@@ -10,7 +10,7 @@ type metrics struct {
 	requests       *prometheus.CounterVec
 	refusedBatches *prometheus.CounterVec
 
-	steered, nudged, nudgedProducers prometheus.Counter
+	steered, nudged, nudgedProducers, movedAtDoors prometheus.Counter
 }
 
 // ackBuckets are finest around one store write, where a healthy node's acks are.
@@ -26,10 +26,13 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 			Name: "driftlog_steered_reads_total", Help: "Readers of a partition that were sent to a node in their zone.",
 		}),
 		nudged: factory.NewCounter(prometheus.CounterOpts{
-			Name: "driftlog_nudged_reads_total", Help: "Reads that were refused to make a consumer go to the node that its map names.",
+			Name: "driftlog_nudged_reads_total", Help: "Reads that were refused to make a consumer refresh its metadata and change nodes.",
 		}),
 		nudgedProducers: factory.NewCounter(prometheus.CounterOpts{
-			Name: "driftlog_nudged_appends_total", Help: "Batches that were refused to make a producer go to the nodes that its map names.",
+			Name: "driftlog_nudged_appends_total", Help: "Batches that were refused to make a producer refresh its metadata and change nodes.",
+		}),
+		movedAtDoors: factory.NewCounter(prometheus.CounterOpts{
+			Name: "driftlog_door_clients_moved_total", Help: "Connections through doors that were ended so that their clients would go to the right nodes.",
 		}),
 		ackSeconds: factory.NewHistogram(prometheus.HistogramOpts{
 			Name:    "driftlog_ack_seconds",

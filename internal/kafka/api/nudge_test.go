@@ -123,8 +123,8 @@ func TestEachAbsenceCallsForOneNudge(t *testing.T) {
 				t.Errorf("%s: nudges at %v, want %v", name, got, test.want)
 			}
 			time.Sleep(steer.AbsenceMemory)
-			if at, remembered := s.nodes.LastDeparture(); remembered {
-				t.Errorf("%s: an absence since %v is remembered", name, at)
+			if absences := s.nodes.Absences(); absences > 0 {
+				t.Errorf("%s: %d absences are remembered", name, absences)
 			}
 		})
 	}
@@ -155,6 +155,35 @@ func TestANodeThatHasGoneLingersInMetadataOnlyForClientsThatNeedIt(t *testing.T)
 		if time.Sleep(steer.LingerTime); listed("") != 1 {
 			t.Error("it lingers for good")
 		}
+	})
+}
+
+// It asks the moment that its connection breaks, which is before this node has heard.
+func TestALibrdkafkaConsumerIsNotToldOfANodeThatHasJustDied(t *testing.T) {
+	const heardAfter = 2 * steer.ObserveInterval
+	inVirtualTime(t, Config{}, func(t *testing.T, s *testServer) {
+		s.fake.Append([]lane.Append{{Partition: events(1), Batch: eventOf(100), Waiter: ignored{}}})
+		s.fake.change(func() { s.fake.idle = []wire.Broker{otherBroker} })
+		reading, joining, java := s.dialAs("librdkafka", "2.16.1"), s.dialAs("librdkafka", "2.16.1"), s.dialAs("apache-kafka-java", "4.4.0")
+		reading.fetch(longPoll(0, 0))
+		java.fetch(longPoll(0, 0))
+		time.Sleep(time.Second)
+		req := metadataRequest(12, "events")
+		req.AllowAutoTopicCreation = false
+		answersAtOnce := func(who string, c *rawClient) {
+			began := time.Now()
+			if ask[*kmsg.MetadataResponse](c, req); time.Since(began) != 0 {
+				t.Errorf("%s waited for %v", who, time.Since(began))
+			}
+		}
+		answersAtOnce("a consumer that has yet to fetch", joining)
+		answersAtOnce("Java", java)
+
+		time.AfterFunc(heardAfter, func() { s.fake.change(func() { s.fake.idle = nil }) })
+		if got := ask[*kmsg.MetadataResponse](reading, req).Brokers; len(got) != 1 {
+			t.Errorf("it is told of %v", got)
+		}
+		answersAtOnce("a consumer that asks again", reading)
 	})
 }
 

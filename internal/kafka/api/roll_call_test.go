@@ -64,7 +64,7 @@ func TestARollCallFindsSilenceOnlyIfSeveralClientsFallSilentTogetherAndNoneAnswe
 			var visitors []visitor
 			for i := range c.lines {
 				l := &c.lines[i]
-				l.now, visitors = &now, append(visitors, visitor{l, l.client, l.heardAt})
+				l.now, visitors = &now, append(visitors, visitor{line: l, client: l.client, servedAt: l.heardAt})
 			}
 			roll := rollCall{visitors: func() []visitor { return visitors }}
 			for roll.look(true, now); now < last+20*time.Second; {

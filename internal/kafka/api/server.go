@@ -14,14 +14,17 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"driftlog/internal/admission"
+	"driftlog/internal/audit"
 	"driftlog/internal/auth"
 	"driftlog/internal/catalog"
 	"driftlog/internal/coordinator/group"
 	"driftlog/internal/coordinator/shard"
 	"driftlog/internal/coordinator/transaction"
+	"driftlog/internal/door/doorway"
 	"driftlog/internal/format"
 	"driftlog/internal/kafka/compat"
 	"driftlog/internal/kafka/steer"
+	"driftlog/internal/kafka/traffic"
 	"driftlog/internal/kafka/transport"
 	"driftlog/internal/pause"
 	"driftlog/internal/timing"
@@ -39,6 +42,7 @@ type Backend struct {
 	ReadMeter         ReadMeter
 	RecordDeleter     RecordDeleter
 	ProducerIDs       ProducerIDs
+	BoundIDs          BoundIDs
 	ProducerDescriber ProducerDescriber
 	// AwaitLinks waits briefly until this node can tell the partitions' owners how new a batch is. It may be nil.
 	AwaitLinks func([]format.Partition)
@@ -46,6 +50,7 @@ type Backend struct {
 	// The catalog.
 	Topics Topics
 	Admin  Admin
+	Trash  Trash // may be nil
 	Access Access
 
 	// The nodes.
@@ -56,8 +61,10 @@ type Backend struct {
 
 // Config tunes a Server. Its zero value works.
 type Config struct {
-	// These eight are as in [transport.Config]. Fetch sessions count as memory.
+	// These ten are as in [transport.Config]. Fetch sessions count as memory.
 	Window          admission.Window
+	AwaitSpare      func()
+	Rounds          transport.Rounds
 	Outpaced        func() bool
 	Pressed         func() bool
 	MemoryBytes     int64
@@ -70,12 +77,21 @@ type Config struct {
 	Transactions *transaction.Coordinator
 	// Guard authenticates clients. Without one, anyone may do anything.
 	Guard *auth.Guard
+	// Audit records changes and refusals. Only tests leave it nil.
+	Audit *audit.Log
 	// Pauses are the process's. It may be nil.
 	Pauses *pause.Watch
+	// Recovered says that "driftlog recover" made the cluster, and RecoveryEpoch is the one at which it began then.
+	Recovered     bool
+	RecoveryEpoch format.Epoch
 	// WriteVersion is the cluster's, for ApiVersions to tell. It may be nil.
 	WriteVersion func() format.Version
 	// Status describes the cluster, and the partitions of some topics, for "driftlog status". It may be nil.
 	Status func([]*catalog.Topic) format.ClusterStatus
+	// Waits has the lag in seconds of those commits for which it is known. It may be nil.
+	Waits func(context.Context, []group.Position) map[group.Position]int64
+	// Clients gathers [Server.Clients] from every node. It may be nil.
+	Clients func(context.Context, format.ClientsQuestion) (format.ClientsPage, error)
 	// Listen is the address that clients' connections come in on, and TLS and SASL what they need there. DescribeConfigs tells.
 	Listen    string
 	TLS, SASL bool
@@ -84,10 +100,13 @@ type Config struct {
 	// BootstrapHost and BootstrapPort, if set, lead to any node and outlive them all.
 	BootstrapHost string
 	BootstrapPort int32
-	// Hurry is told that a member of one of this node's groups will be waiting on its commits until then. It may be nil.
-	Hurry func(until time.Time)
+	Zone          Zone
+	// Doors is needed only by [Server.ServeDoors].
+	Doors steer.DoorCluster
 	// Wide is where the server notes who should have a wide map.
 	Wide *steer.WideClients
+	// StatedSleepers joins what [Server.Sleepers] is at every node. It may be nil.
+	StatedSleepers func() uint64
 	// OldestGreeters is where it notes the clients that the next process must know too.
 	OldestGreeters *compat.OldestGreeters
 	// AwaitGreeter waits, for a short time at most, until the one with that number is in the store. It does not wait for 0.
@@ -101,6 +120,7 @@ type Config struct {
 // A Server answers Kafka clients.
 type Server struct {
 	transactors    transactors
+	sleepers       compat.Sleepers
 	backend        Backend
 	config         Config
 	transport      *transport.Server
@@ -111,11 +131,18 @@ type Server struct {
 	firstUses      firstUses
 	askers         askers
 	largeCharges   *semaphore.Weighted
-	// clients are told apart, and steering sends them to their brokers. nodes and drain are what that goes by.
+	// clients are told apart, and steering or door sends them to their brokers. nodes and drain are what that goes by.
 	clients  *compat.Registry
-	steering steer.Policy
+	steering *steer.Direct
+	door     *steer.Door
 	nodes    *steer.Tracker
 	drain    steer.Drain
+
+	doorClients doorClients
+	usage       consumption
+
+	heldBack heldBack
+	roll     clientRoll
 
 	ctx        context.Context // ends with Shutdown
 	background sync.WaitGroup
@@ -139,13 +166,19 @@ func NewServer(backend Backend, config Config) *Server {
 		metrics: newMetrics(config.Metrics),
 	}
 	s.transactors.byID = map[int64]map[*conn]bool{}
+	s.usage.connections = map[string]int{}
+	s.usage.topics, s.usage.users = traffic.New(config.Metrics)
+	s.usage.zoneless = traffic.NewZoneless(config.Metrics)
+	if config.Metrics != nil {
+		config.Metrics.MustRegister(&s.heldBack)
+	}
 	s.apis = newAPITable(servedAPIs(), s.metrics)
 	s.apiKeys = s.apis.keys()
 	s.transport = transport.NewServer(transport.Config{
-		Open: s.open, PromiseTimeout: timing.Request, Window: config.Window, Outpaced: config.Outpaced, WokeAt: config.Pauses.WokeAt,
+		Open: s.open, PromiseTimeout: timing.Request, Window: config.Window, AwaitSpare: config.AwaitSpare, Outpaced: config.Outpaced, WokeAt: config.Pauses.WokeAt,
 		MemoryBytes: int(config.MemoryBytes), ConnectionBytes: int(config.ConnectionBytes), Pressed: config.Pressed,
 		MaxConnections: config.MaxConnections, IdleTimeout: config.IdleTimeout, Linger: config.linger,
-		Logger: config.Logger, Metrics: config.Metrics,
+		Rounds: config.Rounds, Logger: config.Logger, Metrics: config.Metrics,
 	})
 	s.ctx, s.largeCharges = s.transport.Context(), semaphore.NewWeighted(int64(s.largeChargesBytes()))
 	s.clients = compat.NewRegistry(s.transport.TimeOf(0), config.OldestGreeters, newWorkaroundLog(config.Logger, config.Metrics))
@@ -155,6 +188,8 @@ func NewServer(backend Backend, config Config) *Server {
 		HealthyBootstrap: config.HealthyBootstrap, BootstrapHost: config.BootstrapHost, BootstrapPort: config.BootstrapPort,
 		WokeAt: config.Pauses.WokeAt, Crowded: func() bool { return s.Crowding() > 0 }, Jitter: rand.N[time.Duration],
 	}
+	s.door = &steer.Door{Cluster: config.Doors, Clients: s.clients, Wide: config.Wide, Recovery: config.RecoveryEpoch, Jitter: rand.N[time.Duration]}
+	s.doorClients.conns = map[doorway.Client]*conn{}
 	s.background.Go(s.trackNodes)
 	return s
 }
@@ -169,6 +204,7 @@ func (s *Server) trackNodes() {
 			return
 		case <-ticker.C:
 			s.nodes.Observe(s.now(), s.transport.Received())
+			s.hearOfSleepers()
 			s.config.Visits.callRoll(&roll, s.now())
 		}
 	}
@@ -188,6 +224,13 @@ func (s *Server) Shutdown(ctx context.Context) error {
 
 // NodeFailedWithin reports whether some node has died, frozen or been cut off so lately.
 func (s *Server) NodeFailedWithin(d time.Duration) bool { return s.nodes.FailedSince(s.now() - d) }
+
+func (s *Server) conns() (all []*conn) {
+	for _, protocol := range s.transport.Protocols() {
+		all = append(all, protocol.(*conn))
+	}
+	return all
+}
 
 // HangUp resets every client's connection. New ones are still taken.
 func (s *Server) HangUp() { s.transport.HangUp() }
@@ -222,6 +265,15 @@ func (s *Server) now() instant { return s.transport.Now() }
 
 // Crowding is [transport.Server.Crowding].
 func (s *Server) Crowding() int { return s.transport.Crowding() }
+
+// Usage is [transport.Server.Usage].
+func (s *Server) Usage() transport.Usage { return s.transport.Usage() }
+
+// QueueTime is [transport.Server.QueueTime].
+func (s *Server) QueueTime() time.Duration { return s.transport.QueueTime() }
+
+// Backlog is how long the appends that wait to be read will take to get in.
+func (s *Server) Backlog() time.Duration { return s.transport.Backlog() }
 
 // Pressed is [transport.Server.Pressed].
 func (s *Server) Pressed() bool { return s.transport.Pressed() }

@@ -42,6 +42,7 @@ func hasPartition(topic *catalog.Topic, index int32) bool {
 // needs to a name is told so, whether or not there is such a topic.
 type topicFinder struct {
 	server     *Server
+	conn       *conn
 	ctx        context.Context
 	caller     *auth.Session
 	needs      auth.Operation
@@ -54,20 +55,20 @@ type topicFinder struct {
 }
 
 func (s *Server) newTopicFinder(ctx context.Context, needs auth.Operation) *topicFinder {
-	return &topicFinder{server: s, ctx: ctx, caller: callerOf(ctx), needs: needs, turn: make(chan struct{}, 1)}
+	return &topicFinder{server: s, conn: connOf(ctx), ctx: ctx, caller: callerOf(ctx), needs: needs, turn: make(chan struct{}, 1)}
 }
 
 // newClusterFinder is for a request that needs a right on the cluster, which then covers every topic.
 func (s *Server) newClusterFinder(ctx context.Context, needs auth.Operation) (finder *topicFinder, denied error) {
-	if !callerOf(ctx).Allows(needs, auth.Cluster) {
+	if !callerOf(ctx).Authorize(needs, auth.Cluster) {
 		return nil, errClusterDenied
 	}
-	return &topicFinder{server: s, ctx: ctx, caller: auth.Unrestricted, turn: make(chan struct{}, 1)}, nil
+	return &topicFinder{server: s, conn: connOf(ctx), ctx: ctx, caller: auth.Unrestricted, needs: auth.Describe, turn: make(chan struct{}, 1)}, nil
 }
 
 // cachedTopicFinder never waits.
 func (c *conn) cachedTopicFinder(needs auth.Operation) topicFinder {
-	return topicFinder{server: c.server, caller: c.caller.Load(), needs: needs, refreshed: true}
+	return topicFinder{server: c.server, conn: c, caller: c.caller.Load(), needs: needs, refreshed: true}
 }
 
 // denies cannot speak for an id that no topic has.
@@ -108,6 +109,7 @@ func (f *topicFinder) topicWith(ref wire.TopicRef, index int32) (*catalog.Topic,
 	}
 	switch {
 	case denies(f.caller, f.needs, ref, topic):
+		f.conn.noteDenial(f.needs, auth.Topic(foundTopic{ref: ref, topic: topic}.name()))
 		return nil, codeTopicDenied
 	case hasPartition(topic, index):
 		f.lastRef, f.last = ref, topic

@@ -78,7 +78,7 @@ func (c *conn) renew(err error) (renewed bool) {
 // ifAllowedID asks the coordinator about a transactional id only if the client may do this to it.
 func ifAllowedID[Request, Answer any](caller *auth.Session, op auth.Operation, id string,
 	ask func(Request) shard.Pending[Answer], req Request) shard.Pending[Answer] {
-	if !caller.Allows(op, auth.TransactionalID(id)) {
+	if !caller.Authorize(op, auth.TransactionalID(id)) {
 		return shard.Refused[Answer](kerr.TransactionalIDAuthorizationFailed)
 	}
 	return ask(req)
@@ -149,8 +149,9 @@ type transactionState struct {
 	renewed atomic.Pointer[part.Connection]
 	// transactor is its place among the server's [transactors].
 	transactor transactor
-	// alarm is for [conn.awaitOffsets].
-	alarm atomic.Pointer[time.Timer]
+	// alarm is for [conn.awaitOffsets] and [conn.awaitUse], and describing for [conn.noteLookup].
+	alarm      atomic.Pointer[alarm]
+	describing atomic.Bool
 }
 
 // After an abort before KIP-890, a partition's owner refuses the producer's batches on the connections that it had. A client that

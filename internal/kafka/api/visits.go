@@ -82,10 +82,15 @@ const (
 )
 
 func (c *call) noteRequest() {
+	if key := c.api.key; !c.conn.worked.Load() && key != kmsg.ApiVersions && key != kmsg.SASLHandshake && key != kmsg.SASLAuthenticate {
+		if c.conn.worked.Store(true); c.conn.door() != nil {
+			c.conn.noteAtDoor(c.conn.door())
+		}
+	}
 	if key := c.api.key; key == kmsg.JoinGroup || key == kmsg.SyncGroup || key == kmsg.Heartbeat {
 		c.conn.client.NoteClassicMember()
 	}
-	switch v := c.conn.server.config.Visits; c.api.key {
+	switch v := c.conn.visits; c.api.key {
 	case kmsg.Produce, kmsg.Fetch:
 		raise(&v.served)
 		c.noteServed()
@@ -100,24 +105,31 @@ func (c *call) noteRequest() {
 }
 
 func (c *call) noteMember() {
-	v := c.conn.server.config.Visits
+	v := c.conn.visits
 	raise(&v.served)
 	raise(&v.grouped)
 	c.noteServed()
 }
 
 func (c *call) noteServed() {
-	v := c.conn.server.config.Visits
+	v := c.conn.visits
 	raise(&v.stirred)
 	if c.conn.servedAt.Store(int64(c.Arrived())); c.conn.visit.Load() == notServed && c.conn.visit.CompareAndSwap(notServed, visiting) {
 		v.visitors.Add(1)
 		key := c.request().Client().Key
 		v.known[key%rememberedClients].Store(key)
 		c.conn.visitor.Store(key)
-		c.conn.machine.Store(fitness.MachineHash(c.conn.Host(), key))
 	}
 	if machine := c.conn.machine.Load(); machine != 0 && v.heard[machine%toldMachines].Load() == 0 {
 		v.heard[machine%toldMachines].Store(machine)
+	}
+}
+
+// noteProducerID is on the hot path, so it rarely writes.
+func (c *conn) noteProducerID(id int64) {
+	if c.producerID.Load() != id || c.machine.Load() == 0 {
+		c.producerID.Store(id)
+		c.machine.Store(fitness.MachineHash(c.Host(), id))
 	}
 }
 
@@ -127,7 +139,7 @@ func (c *call) noteNamed(brokers []wire.Broker) {
 	for _, broker := range brokers {
 		bits |= 1 << (broker.ID % 64)
 	}
-	v, key := c.conn.server.config.Visits, c.request().Client().Key
+	v, key := c.conn.visits, c.request().Client().Key
 	if v.named.Or(bits); v.known[key%rememberedClients].Load() == key {
 		v.sent.Or(bits)
 	}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/twmb/franz-go/pkg/kmsg"
 
+	"driftlog/internal/batch"
 	"driftlog/internal/cluster/fitness"
 )
 
@@ -27,9 +28,7 @@ func TestOnlyAConnectionThatWasServedIsMissed(t *testing.T) {
 		for _, member := range []*rawClient{first, first, second} {
 			ask[*kmsg.HeartbeatResponse](member, &kmsg.HeartbeatRequest{Group: ledger})
 		}
-		var heard fitness.Machines
-		heard.Add(fitness.MachineHash(s.visitors()[0].line.Host(), s.visitors()[0].client))
-		expect("heartbeats", fitness.Clients{Served: true, Heard: heard, Grouped: true, Connected: true})
+		expect("heartbeats", fitness.Clients{Served: true, Grouped: true, Connected: true})
 		ask[*kmsg.LeaveGroupResponse](first, &kmsg.LeaveGroupRequest{Group: ledger})
 		expect("a farewell", fitness.Clients{Reached: true, Quit: true, Connected: true})
 		ask[*kmsg.FindCoordinatorResponse](first, &kmsg.FindCoordinatorRequest{CoordinatorKey: ledger})
@@ -39,6 +38,26 @@ func TestOnlyAConnectionThatWasServedIsMissed(t *testing.T) {
 		second.Close()
 		expect("both have left", fitness.Clients{Left: true})
 		expect("that", fitness.Clients{})
+	})
+}
+
+func TestOnlyAProducerIDShowsThatAMachineLives(t *testing.T) {
+	visits := new(Visits)
+	inVirtualTime(t, Config{Visits: visits}, func(t *testing.T, s *testServer) {
+		heardAfter := func(event []byte) fitness.Machines {
+			c := s.dial()
+			c.append(event)
+			c.append(event)
+			return visits.Take().Heard
+		}
+		if heard := heardAfter(eventOf(1)); heard != "" {
+			t.Errorf("a producer with no id is told of as %x", heard)
+		}
+		var want fitness.Machines
+		want.Add(fitness.MachineHash(s.conns()[0].Host(), batch.First(idempotentEvent()).ProducerID()))
+		if heard := heardAfter(idempotentEvent()); heard != want {
+			t.Errorf("one with an id is told of as %x, not %x", heard, want)
+		}
 	})
 }
 

@@ -48,6 +48,7 @@ var partitionCodes = []ErrorCode{
 	{lane.ErrResent, kerr.UnknownServerError}, // the one final error that does not say "not stored"
 	{lane.ErrTooLate, kerr.InvalidRecord},
 	{lane.ErrOldProducerEpoch, kerr.InvalidProducerEpoch},
+	{lane.ErrNotAdded, kerr.InvalidTxnState},
 	{lane.ErrPlainInPart, kerr.InvalidTxnState},
 
 	{batch.ErrCorrupt, kerr.CorruptMessage},

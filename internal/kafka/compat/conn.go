@@ -28,8 +28,6 @@ type Registry struct {
 	oldest        *OldestGreeters
 	beginnings    beginnings
 	senders       senders
-	named         namedProducers
-	sleepers      sleepers
 	refusedGroups refusedGroups
 	// fragileMembers counts the open connections of [Conn.NoteClassicMember].
 	fragileMembers atomic.Int64
@@ -45,7 +43,7 @@ func (r *Registry) TimeOf(i instant) time.Time { return r.epoch.Add(i) }
 
 // A Socket says what the server has seen of a connection. None of its methods waits or changes anything.
 type Socket interface {
-	// Host is the client's address, without the port.
+	// Host is the client's address, without the port, or that of its door if the door is not trusted.
 	Host() string
 	// Principal is the user that the client has logged in as.
 	Principal() string
@@ -63,6 +61,8 @@ type Conn struct {
 	registry *Registry
 	socket   Socket
 	accepted instant
+	// door is nil unless the client came through one.
+	door *doorClient
 
 	// workarounds is the [Set] that its ApiVersions matched.
 	workarounds atomic.Uint64
@@ -83,6 +83,30 @@ func (r *Registry) Open(socket Socket, notBefore time.Time, now instant) *Conn {
 	c := &Conn{registry: r, socket: socket, accepted: now}
 	c.origin.since = notBefore
 	return c
+}
+
+type doorClient struct {
+	host   string
+	broker int
+}
+
+// CameThroughDoor follows Open. The door need not be trusted: host only tells its clients apart, and from all direct ones.
+func (c *Conn) CameThroughDoor(host string, broker int) {
+	c.door = &doorClient{host, broker}
+}
+
+// Machine is the client's address, by which its connections are matched with each other. Behind a door it is the door's word,
+// trusted or not, since one client may come through several. So no right may depend on it: that is for [Socket.Host].
+func (c *Conn) Machine() string {
+	if c.door != nil {
+		return c.door.host
+	}
+	return c.socket.Host()
+}
+
+// BearsReconnection reports whether the client is known to lose nothing but a moment if its connection ends between two requests.
+func (c *Conn) BearsReconnection() bool {
+	return c.Gets(NudgeProducer) && !c.LacksIdempotence() && !c.IsMember()
 }
 
 // Closed is called once. Requests may still be running.
@@ -130,7 +154,12 @@ type Request struct {
 }
 
 // Client is who sent the request, as any node would tell.
-func (r Request) Client() Client { return ClientOf(r.socket.Host(), r.ClientID) }
+func (r Request) Client() Client {
+	if r.door != nil {
+		return ClientOf("door "+r.door.host, r.ClientID)
+	}
+	return ClientOf(r.socket.Host(), r.ClientID)
+}
 
 // Recognize is for an ApiVersions request of a version that is served. A later one with no name is only a ping, and changes nothing.
 func (r Request) Recognize(req *kmsg.ApiVersionsRequest) {
@@ -185,6 +214,17 @@ const zoneMark = "zone="
 
 var clientHash = crc64.MakeTable(crc64.ECMA)
 
+// hashClient is [crc64.Update]. That has a frame of 16 KiB, which would give each waiting fetch a stack of 32.
+func hashClient(sum uint64, texts ...string) uint64 {
+	sum = ^sum
+	for _, text := range texts {
+		for i := range len(text) {
+			sum = clientHash[byte(sum)^text[i]] ^ sum>>8
+		}
+	}
+	return ^sum
+}
+
 // ClientOf leaves out the address of a client that asks for the fence. Nodes may see it at different ones, and
 // an owner that took it for two producers would store its late batches.
 func ClientOf(host, clientID string) (client Client) {
@@ -195,6 +235,6 @@ func ClientOf(host, clientID string) (client Client) {
 			host = ""
 		}
 	}
-	client.Key = crc64.Checksum([]byte(host+" "+clientID), clientHash)
+	client.Key = hashClient(0, host, " ", clientID)
 	return client
 }

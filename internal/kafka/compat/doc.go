@@ -4,7 +4,7 @@
 // No fault is reported with a code that makes a producer bump its epoch or a consumer reset its position.
 //
 // Its table lists all that Driftlog does for particular clients: which client, in which versions, what it does, and
-// what we do about it. docs/compatibility.md is generated from it. No other package looks at the name of a client's
+// what we do about it. README.md and docs/compatibility.md are generated from it. No other package looks at the name of a client's
 // software, and only package steer asks which rows a client has. Rows that are safe for any client, or whose
 // client cannot be told in time, apply to all.
 //

@@ -147,9 +147,14 @@ func (r Request) FirstProducerEpoch(timeoutMillis int32) int16 {
 
 // recallGreeter is for a connection's first Produce.
 func (r Request) recallGreeter() {
-	if r.Version >= leastUngreetedProduceVersion {
-		r.workarounds.Or(uint64(r.remembered()))
+	if r.Version < leastUngreetedProduceVersion {
+		return
 	}
+	needs := r.remembered()
+	if needs == 0 && r.door != nil && r.greeting.Load() == 0 {
+		needs = DoubtInTransactions // a door has probably led its greeting to another node, and this harms no client
+	}
+	r.workarounds.Or(uint64(needs))
 }
 
 // suspectFranzGo follows recallGreeter. The client may have greeted only the process that had this node's id before, or under another name.

@@ -56,7 +56,7 @@ func (c *Conn) NoteCommittedEpoch() { c.ownEpochs.Store(true) }
 
 // NoteClassicMember is for the requests that only a classic member's coordinator gets.
 func (c *Conn) NoteClassicMember() {
-	if c.Gets(NudgeOnDeparture) && c.fragility.CompareAndSwap(memberUncounted, memberCounted) {
+	if c.door == nil && c.Gets(NudgeOnDeparture) && c.fragility.CompareAndSwap(memberUncounted, memberCounted) {
 		c.registry.fragileMembers.Add(1)
 	}
 }
@@ -66,6 +66,9 @@ func (r *Registry) HasFragileMembers() bool { return r.fragileMembers.Load() != 
 
 // SlowToSettle reports whether a partition must not be revoked from the client while it asks where to start.
 func (c *Conn) SlowToSettle() bool { return c.Gets(SlowRevocation) }
+
+// WeariesOfJoining is true of a member that retries a JoinGroup only until a session has passed since it first sent it.
+func (c *Conn) WeariesOfJoining() bool { return c.Gets(RenewJoins) }
 
 // NeedsSlowHeartbeats is true of a member under KIP-848 that drops its connection when a heartbeat takes longer than their interval.
 func (c *Conn) NeedsSlowHeartbeats() bool { return c.Gets(RepeatOffsetFetch) }

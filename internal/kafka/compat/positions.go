@@ -7,12 +7,15 @@ package compat
 // Since 2.10, librdkafka can deadlock for good if that request is waiting for a node when the node
 // drops out of Metadata. So it is given positions with no epoch, which it does not ask about. It
 // loses nothing, because a log here is never cut. See journal/librdkafka-deadlock.md.
+//
+// Behind a door no broker drops out, and no failure raises the epoch in Metadata. There it keeps its
+// epochs, by which it notices a topic that was made again or a cluster that was recovered.
 
 // NoLeaderEpoch is that of a position which has none.
 const NoLeaderEpoch = -1
 
 // HidesLeaderEpochs reports whether the client's batches and listed offsets are to come with no leader epoch.
-func (c *Conn) HidesLeaderEpochs() bool { return c.Gets(NoPositionEpochs) }
+func (c *Conn) HidesLeaderEpochs() bool { return c.door == nil && c.Gets(NoPositionEpochs) }
 
 // PositionEpoch is what the client is told of the leader epoch at an offset.
 func (c *Conn) PositionEpoch(leaderEpoch int32) int32 {
@@ -26,5 +29,5 @@ func (c *Conn) PositionEpoch(leaderEpoch int32) int32 {
 // consumers ask for stable offsets unless they read uncommitted, and its admin client does not. A program that commits
 // epochs of its own has positions with epochs anyway, and expects them back.
 func (c *Conn) hidesCommittedEpochs(requireStable bool) bool {
-	return c.Gets(NoPositionEpochs) && (requireStable || c.member.Load()) && !c.ownEpochs.Load()
+	return c.HidesLeaderEpochs() && (requireStable || c.member.Load()) && !c.ownEpochs.Load()
 }

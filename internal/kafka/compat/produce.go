@@ -29,7 +29,8 @@ type producerState struct {
 	answers  answers
 	// These belong to the request whose reply is being encoded.
 	spacing spacing
-	window  windowWatch
+	span    span
+	held    heldWatch
 }
 
 // HasProduced reports whether the connection has had a Produce request.
@@ -192,7 +193,7 @@ func (p *Produce) Annotate(try *Attempt, b batch.Batch, wallClock func() time.Ti
 		return
 	}
 	a.Sender = p.sender(b, wallClock)
-	if a.Reversible = p.Reverses(); try.piped {
+	if a.Lingers = p.Reverses(); try.piped {
 		a.Refusals = &p.pipeline.refusals
 	}
 }

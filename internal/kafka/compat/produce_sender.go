@@ -1,7 +1,6 @@
 package compat
 
 import (
-	"hash/crc64"
 	"slices"
 	"strings"
 	"sync"
@@ -49,7 +48,7 @@ func (p *Produce) sender(b batch.Batch, wallClock func() time.Time) lane.Sender 
 		if slices.Contains(strings.Split(p.ClientID, ","), FenceMark) {
 			o.gets &= Hush // which keeps a stopping node from closing on its requests
 			// Its key has no address, and anyone may take an id. So the user counts, or one could fence another for good.
-			o.client = crc64.Update(o.client, clientHash, []byte(c.socket.Principal())) | 1
+			o.client = hashClient(o.client, c.socket.Principal()) | 1
 		}
 		if c.plain.Store(true); o.gets.Has(NoFence) {
 			o.namesakes = c.registry.senders.join(c, o.client, b.FirstTimestamp())
@@ -59,13 +58,18 @@ func (p *Produce) sender(b batch.Batch, wallClock func() time.Time) lane.Sender 
 	if o.gets.Has(NumberedByRequest) {
 		number = int64(p.CorrelationID)
 	}
-	return lane.Sender{
+	sender := lane.Sender{
 		Client: o.client, Connected: o.since, Connection: p.connection(), Number: number,
 		Spared:   acks == 0 || o.gets.Has(NoFence), // without acks, a refusal would lose all that is behind it
 		Numbered: acks != 0 && n != nil && !n.several.Load() && o.gets.Has(NumberedByRequest|NumberedByTime),
 		Arrived:  c.registry.TimeOf(p.Began),
 		Fragile:  !o.traits.Named, Shared: n != nil && n.shares(c, b.FirstTimestamp(), wallClock), Unacked: acks == 0,
 	}
+	if c.door != nil {
+		sender.Shared = true // since no node sees all the producers with this name
+		sender.PlaceAtDoor(int64(c.door.broker))
+	}
+	return sender
 }
 
 // Producers on one machine often have the same client.id, and then the numbers of one say nothing of the other's.

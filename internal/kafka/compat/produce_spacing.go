@@ -1,6 +1,10 @@
 package compat
 
-import "time"
+import (
+	"time"
+
+	"driftlog/internal/format"
+)
 
 // An idempotent client has at most four or five requests in flight. One commit often answers
 // several, the client sends as many within milliseconds, and then every new event waits most of a
@@ -14,6 +18,8 @@ const (
 	gapPercent, latestPercent = 120, 130
 	// roundTripMemory is about how many acks the mean round trip is taken over.
 	roundTripMemory = 16
+	// firstRoundTrip is the most that a first ack is believed. A client that comes back after a failure has waited for an owner.
+	firstRoundTrip = 200 * time.Millisecond
 	// fullRunLength is how many requests in a row, each with a batch near the largest yet, show
 	// that a client's batches are full.
 	fullRunLength = 3
@@ -38,8 +44,9 @@ type committedAck struct {
 	// inFlight counts the connection's requests, with this one.
 	inFlight              int
 	batches, largestBatch int
-	// partition is the index of its last batch's.
-	partition uint32
+	// partition is its last batch's. events is 0 unless it has one batch, and that is large or the window has been full.
+	partition format.Partition
+	events    int
 }
 
 // sendTime returns when to send an ack.
@@ -56,7 +63,7 @@ func (s *spacing) sendTime(a committedAck) instant {
 
 func (s *spacing) learn(a committedAck) {
 	if took := a.committed - a.arrived; s.roundTrip == 0 {
-		s.roundTrip = took
+		s.roundTrip = min(took, firstRoundTrip)
 	} else {
 		s.roundTrip += (min(took, 2*s.roundTrip) - s.roundTrip) / roundTripMemory
 	}

@@ -1,10 +1,7 @@
 package compat
 
 import (
-	"hash/crc32"
 	"strings"
-	"sync/atomic"
-	"time"
 
 	"github.com/twmb/franz-go/pkg/kerr"
 )
@@ -74,33 +71,6 @@ func (r Request) MaySkipAbort() bool { return r.Version == 0 && r.unnamed.Load()
 
 // ResetsByItself is true of a consumer that gives its commit up if that is before the earliest offset, though it has missed only markers.
 func (c *Conn) ResetsByItself() bool { return c.Gets(StartBeforeMarkers) }
-
-// NeedsWaking is true of librdkafka. After AddOffsetsToTxn it may wait for a group's coordinator that it has dropped, since that node had left Metadata.
-// It looks for another only when one of its connections opens or closes. So this node wakes it, by closing the one that the request came on.
-func (c *Conn) NeedsWaking() bool { return c.Gets(WakeOffsets) }
-
-const (
-	// OffsetsPatience is longer than librdkafka's least time between two such searches, which is a second.
-	OffsetsPatience = 2 * time.Second
-	// SilencePatience is for a new connection. A consumer's to its coordinator is silent until its next heartbeat, for 3 s at most.
-	SilencePatience = 4 * time.Second
-	// WakingTime is for how long its next connections are closed too, since a search that fails is not repeated either.
-	WakingTime = 3*SilencePatience + time.Second
-)
-
-// sleepers has, for each hash of a host, until when a producer there is being woken. A new connection
-// does not say whose it is, so another client's may be closed too. That does no harm to one that is idle.
-type sleepers [256]atomic.Int64
-
-func (c *Conn) wokenUntil() *atomic.Int64 {
-	return &c.registry.sleepers[uint8(crc32.ChecksumIEEE([]byte(c.socket.Host())))]
-}
-
-// BeginWaking is called as a stuck producer's connection is closed.
-func (c *Conn) BeginWaking(now instant) { c.wokenUntil().Store(int64(now + WakingTime)) }
-
-// IsBeingWoken reports whether a silent new connection may be such a producer's.
-func (c *Conn) IsBeingWoken(now instant) bool { return now < instant(c.wokenUntil().Load()) }
 
 // MayHaveOwnEpochs is false for a franz-go whose version of ApiVersions shows that it is capped below KIP-890.
 func (r Request) MayHaveOwnEpochs(greetingVersion int16) bool {

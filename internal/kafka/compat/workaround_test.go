@@ -1,11 +1,7 @@
 package compat
 
 import (
-	"flag"
-	"fmt"
 	"os"
-	"regexp"
-	"strings"
 	"testing"
 )
 
@@ -19,17 +15,17 @@ func TestRecognisingAClientTakesLittleMemory(t *testing.T) {
 func TestClientsAreKnownByTheirNamesAndVersions(t *testing.T) {
 	const (
 		anyJava       = NoRacks | Nudge | NudgeProducer | OwnersForWriters | LateRetries | NoFence | NumberedByRequest | Hush | LargerFetches | OpenEnds | EarlyHangUp | ListBootstrap | AbortsByItself | DeletedTopicCommits | ListedOnce | NoNullNames | RepeatDescribe
-		anyLibrdkafka = NoPositionEpochs | SlowRevocation | RepeatOffsetFetch | NoRacks | Nudge | NudgeProducer | OwnersForWriters | Aliases | HintsOnAcks | NoFence | NumberedByTime | EarlyRefusals | LargerFetches | OpenEnds | EarlyHangUp | NoImpliedAcks | AbortsByItself | HeldMarkers | PairedWatermarks
-		anyFranzGo    = Nudge | NudgeOnDeparture | NudgeProducer | Aliases | AwaitNews | NoFence | NumberedByTime | LargerFetches | OpenEnds | SteadyRetries | OffsetsInPlace | NoFeatureIfCapped
+		anyLibrdkafka = NoPositionEpochs | SlowRevocation | RepeatOffsetFetch | NoRacks | Nudge | NudgeProducer | OwnersForWriters | Aliases | HintsOnAcks | NoFence | NumberedByTime | EarlyRefusals | LargerFetches | OpenEnds | EarlyHangUp | NoImpliedAcks | AbortsByItself | HeldMarkers | PairedWatermarks | FreshBrokers
+		anyFranzGo    = Nudge | NudgeOnDeparture | NudgeProducer | Aliases | AwaitNews | NoFence | NumberedByTime | LargerFetches | OpenEnds | SteadyRetries | OffsetsInPlace | NoFeatureIfCapped | RenewJoins
 	)
 	for client, want := range map[introduction]Set{
-		{"apache-kafka-java", "4.4.0"}:                      anyJava | Rebootstrap | CloseSeed | StayAtDeputy,
+		{"apache-kafka-java", "4.4.0"}:                      anyJava | Rebootstrap | SpareBrokers | CloseSeed | StayAtDeputy,
 		{"apache-kafka-java", "3.4.0"}:                      anyJava | StayAtDeputy,
 		{"apache-kafka-java", "3.3.2"}:                      anyJava | StayAtDeputy | NeverSteer,
 		{"apache-kafka-java", "unknown"}:                    anyJava | NeverSteer,
 		{"librdkafka", "2.16.1"}:                            anyLibrdkafka | RepeatHeartbeat | SpareJoins | WideMaps | WakeOffsets | LoneAcks | EpochAfterAbort | StandInForReaders | NewcomersGroups,
 		{"librdkafka", "2.17.0"}:                            anyLibrdkafka | RepeatHeartbeat | SpareJoins | WideMaps | WakeOffsets | LoneAcks | EpochAfterAbort | StandInForReaders | NewcomersGroups,
-		{"librdkafka", "2.4.0"}:                             anyLibrdkafka | LoneAcks | EpochAfterAbort | StandInForReaders,
+		{"librdkafka", "2.4.0"}:                             anyLibrdkafka | NarrowMaps | LoneAcks | EpochAfterAbort | StandInForReaders,
 		{"confluent-kafka-python", "2.12.0-rdkafka-2.12.0"}: anyLibrdkafka | TextInCommits | RepeatHeartbeat | SpareJoins | WideMaps | WakeOffsets | LoneAcks | EpochAfterAbort | StandInForReaders,
 		{"some-wrapper", "v9.0.0-librdkafka-v1.9.0"}:        anyLibrdkafka | LoneAcks,
 		{"confluent-kafka-js", "1.9.0-librdkafka-2.17.0"}:   anyLibrdkafka | RepeatHeartbeat | SpareJoins | WideMaps | WakeOffsets | LoneAcks | EpochAfterAbort | StandInForReaders | NewcomersGroups,
@@ -69,68 +65,6 @@ func TestEveryRowIsWhole(t *testing.T) {
 			t.Errorf("%s: %v", w.name, err)
 		}
 	}
-}
-
-const compatibilityPage = "../../../docs/compatibility.md"
-
-var (
-	rewritePage   = flag.Bool("rewrite-page", false, "rewrite the workarounds in "+compatibilityPage)
-	generatedPart = regexp.MustCompile(`(?s)<!-- workarounds -->\n.*<!-- end of workarounds -->\n`)
-)
-
-func TestCompatibilityPageListsTheWorkarounds(t *testing.T) {
-	page, err := os.ReadFile(compatibilityPage)
-	if err != nil {
-		t.Fatal(err)
-	}
-	want := "<!-- workarounds -->\n" + describe(true) +
-		"\nThese were made for one client, and apply to all. They are not logged or counted.\n\n" +
-		describe(false) + "<!-- end of workarounds -->\n"
-	if *rewritePage {
-		page = generatedPart.ReplaceAllLiteral(page, []byte(want))
-		if err := os.WriteFile(compatibilityPage, page, 0o644); err != nil {
-			t.Fatal(err)
-		}
-	}
-	if string(generatedPart.Find(page)) != want {
-		t.Error("docs/compatibility.md is out of date: run `go test ./internal/kafka/compat -run Compatibility -rewrite-page`")
-	}
-}
-
-func describe(matchedByName bool) string {
-	text := "| name | client and versions | what the client does | upstream | what Driftlog does |\n|---|---|---|---|---|\n"
-	for _, w := range table {
-		if (w.member != 0) != matchedByName {
-			continue
-		}
-		var clients, upstream []string
-		for _, r := range w.affects {
-			clients = append(clients, r.describe())
-		}
-		for _, l := range w.upstream {
-			upstream = append(upstream, fmt.Sprintf("[%s](%s)", l.text, l.url))
-		}
-		if w.journal != "" {
-			w.problem += fmt.Sprintf(" ([More](../journal/%s))", w.journal)
-		}
-		text += fmt.Sprintf("| [%s](../internal/%s) | %s | %s | %s | %s |\n",
-			w.name, w.code, strings.Join(clients, ", "), w.problem, strings.Join(upstream, ", "), w.remedy)
-	}
-	return text
-}
-
-func (r releases) describe() string {
-	text := r.client.name
-	if r.from != "" {
-		text += " from " + r.from
-	}
-	if r.before != "" {
-		text += " before " + r.before
-	}
-	if r.unknown {
-		text += " or of an unknown release"
-	}
-	return text
 }
 
 // A range may end only at a release whose source has the fix. A client that gives no version may be any release.

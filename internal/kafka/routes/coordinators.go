@@ -21,14 +21,14 @@ type Coordinators struct {
 // A stock consumer that is sent to a frozen coordinator waits 30 s there, which is most of its session, and the view names a
 // node for about a second after it has frozen. So a node has to answer before it is named. If it is silent the
 // client waits for the next, since one that had to ask again might ask the frozen node. See journal/sessions.md.
-func (c *Coordinators) Coordinator(ctx context.Context, group string) (wire.Broker, bool) {
+func (c *Coordinators) Coordinator(ctx context.Context, group string, dialled bool) (wire.Broker, bool) {
 	// A group may come before any topic, and so before any lane.
 	if c.Admin.EnsureLanes(ctx) != nil {
 		return wire.Broker{}, false
 	}
 	shard := format.ShardOf(group)
 	named := func() *format.Statement { return c.Cluster.View().Coordinator(shard) }
-	if named() != nil {
+	if dialled && named() != nil {
 		c.Deputy.AwaitAwake(ctx, named)
 	}
 	if named := named(); named != nil {

@@ -14,6 +14,7 @@ import (
 	"driftlog/internal/kafka/compat"
 	"driftlog/internal/kafka/steer"
 	"driftlog/internal/kafka/wire"
+	"driftlog/internal/serve/audittopic"
 	"driftlog/internal/serve/forward"
 	"driftlog/internal/serve/metadata"
 	"driftlog/internal/serve/reading"
@@ -35,6 +36,8 @@ type Table struct {
 	Lingering *forward.Lingering
 	// Activity is told of each client that asks for its map.
 	Activity *fitness.Activity
+	// Doors are those that watch this node.
+	Doors func() []format.DoorStatus
 
 	nodes atomic.Pointer[knownNodes]
 }
@@ -113,6 +116,9 @@ func crew(view *routing.View, lane format.LaneID) steer.Crew {
 }
 
 func (t *Table) Leader(p format.Partition) (wire.Broker, int32, bool) {
+	if p == format.AuditPartition { // which any node serves
+		return t.Self(), audittopic.LeaderEpoch, true
+	}
 	owner, leaderEpoch := t.Cluster.View().Leader(p)
 	if owner == nil {
 		return wire.Broker{}, leaderEpoch, false
@@ -123,6 +129,9 @@ func (t *Table) Leader(p format.Partition) (wire.Broker, int32, bool) {
 func (t *Table) JustLeft(p format.Partition) bool { return t.Cluster.Departures.PartitionJustLeft(p) }
 
 func (t *Table) Server(topic *catalog.Topic, index int32) (wire.Broker, int32, bool) {
+	if topic.ID == format.AuditTopicID {
+		return t.Leader(format.AuditPartition)
+	}
 	server, leaderEpoch := t.Cluster.View().Server(format.Partition{Topic: topic.ID, Index: index}, topic.Lanes[index])
 	if server == nil {
 		return wire.Broker{}, leaderEpoch, false
@@ -144,7 +153,7 @@ func (t *Table) LaneOf(p format.Partition) (format.LaneID, bool) {
 }
 
 func (t *Table) CrewOf(p format.Partition) (format.LaneID, bool) {
-	place, known := t.Cluster.View().Places[p]
+	place, known := t.Cluster.View().Places.Of(p)
 	return place.Lane, known
 }
 
@@ -158,8 +167,9 @@ func (t *Table) Map(client compat.Client) steer.Map {
 	return nil
 }
 
-func (t *Table) WideNodes(client compat.Client) []int32 {
-	return t.Cluster.View().WideNodes(routing.Client(client))
+func (t *Table) WideNodes(client compat.Client) ([]int32, steer.Width) {
+	nodes, width := t.Cluster.View().WideNodes(routing.Client(client))
+	return nodes, steer.Width(width)
 }
 
 // A clientMap is a [steer.Map].

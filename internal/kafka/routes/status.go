@@ -12,7 +12,8 @@ import (
 // Status lists the nodes, and says what has no owner.
 func (t *Table) Status(topics []*catalog.Topic) format.ClusterStatus {
 	status := statusOf(t.Cluster.View(), topics)
-	status.WriteVersion = t.Metadata.WriteVersion()
+	status.WriteVersion = t.Metadata.ShownVersion()
+	status.Doors = t.Doors()
 	return status
 }
 

@@ -24,12 +24,12 @@ type Cluster interface {
 	// Map says to which nodes one client goes in place of a Leader . It is nil if there are none for any client.
 	Map(client compat.Client) Map
 	// WideNodes are the ids of all that a client's map leads to, in order, if any node wants that map to be wide. Otherwise there are none.
-	WideNodes(client compat.Client) []int32
+	WideNodes(client compat.Client) ([]int32, Width)
 	// Deputies are other nodes that will take a lane's appends in place of this one. There may be none.
 	Deputies(lane format.LaneID) []wire.Broker
 	// Forwards reports whether this node takes appends for lanes that it does not own.
 	Forwards() bool
-	// Lingers is Forwards for a producer's first appends that are [lane.Append.Reversible], at a node that is being stopped.
+	// Lingers is Forwards for a producer's first append that [lane.Append.Lingers], at a node that is being stopped.
 	Lingers() bool
 	// Home is the owner of a group's lane, or has the id -1. direct says that it is another node, and is the one that FindCoordinator names.
 	Home(group string) (owner wire.Broker, direct bool)

@@ -8,7 +8,7 @@ import (
 	"driftlog/internal/kafka/compat"
 )
 
-// Direct is the [Policy] for clients that connect to the nodes themselves.
+// Direct steers the clients that connect to the nodes themselves.
 type Direct struct {
 	Cluster Cluster
 	Tracker *Tracker
@@ -44,8 +44,6 @@ type directConn struct {
 	home *int32
 	// introducedAt is for [directConn.knowsNoOtherNode].
 	introducedAt instant
-	// appended says that it has had a Produce request.
-	appended bool
 	// sentOff says that a stopping node takes no more of its batches without idempotence: see [directConn.sendOff].
 	sentOff bool
 
@@ -60,14 +58,18 @@ type directConn struct {
 	widening widening
 	// seeded is for [directConn.closesSeed].
 	seeded atomic.Bool
-	// askedAt is for [directConn.awaitsNews], and failingSince for [directConn.CoordinatorError].
+	// fetches and askedAt are for [directConn.awaitsNews], and failingSince for [directConn.CoordinatorError].
+	fetches               atomic.Bool
 	askedAt, failingSince atomic.Int64
 }
 
-// Open implements [Policy].
+// Open is for a connection that has just been accepted.
 func (d *Direct) Open(client *compat.Conn) Router {
 	state := newRouteState(d.snapshot())
-	return &directConn{Direct: d, client: client, writing: state, reading: state, asking: state}
+	return &directConn{
+		Direct: d, client: client, writing: state, reading: state, asking: state,
+		widening: widening{cluster: d.Cluster, wanted: d.Wide, clients: d.Clients, client: client},
+	}
 }
 
 func (d *Direct) snapshot() *nodeSnapshot { return d.Tracker.current.Load() }

@@ -2,14 +2,15 @@
 // cut off. Any node can serve any partition, so a wrong decision here costs time. It is pure: time is an argument,
 // and package api carries out what it decides.
 //
-// Handlers know only the [Router] that a [Policy] gives each connection. [Direct] is the policy for clients that
-// connect to the nodes themselves. A node has one [Tracker] and one [Drain], whatever the policy.
+// Handlers know only each connection's [Router]. [Door] makes those of clients that come through a door, and [Direct] those
+// of clients that connect to the nodes themselves. A node has one [Tracker] and one [Drain] for both.
 //
 // # Where to start
 //
 //	steer.go, cluster.go    what the package gives, and what it needs
 //	tracker.go              which nodes are absent, and whose clients they had
 //	drain.go                how a stopping node lets its clients go
+//	door.go, virtual.go     all of Door
 //
 // The rest is Direct:
 //

@@ -29,7 +29,9 @@ var errStopping = compat.Refuse(compat.CodeRetry, "this node is stopping")
 // A Drain follows the requests of such producers, for the whole node. Its zero value works.
 type Drain struct {
 	// seen says that there has been one.
-	seen, on   atomic.Bool
+	seen, on atomic.Bool
+	// parting says that the connections of doors' clients are about to end.
+	parting    atomic.Bool
 	unanswered atomic.Int32
 	refused    atomic.Int64
 
@@ -40,6 +42,10 @@ type Drain struct {
 
 // Begin is the first step of a stop. A drain never ends.
 func (d *Drain) Begin() { d.on.Store(true) }
+
+// PartAtDoors comes once the lanes are elsewhere. librdkafka without idempotence is then refused, so that its connection falls quiet:
+// it sends a refused batch again even with retries=0, and fails one that the end of its connection leaves unanswered.
+func (d *Drain) PartAtDoors() { d.parting.Store(true) }
 
 // HasSeenAny reports whether the node has ever had a request that a refusal would harm.
 func (d *Drain) HasSeenAny() bool { return d.seen.Load() }

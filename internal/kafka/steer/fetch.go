@@ -27,6 +27,7 @@ func (all *redirects) of(reads []lane.Read, i int) *Redirect {
 func (c *directConn) RouteReads(f *FetchRoute, reads []lane.Read, now instant) []Redirect {
 	var away redirects
 	if f.conn == nil {
+		c.fetches.Store(true)
 		f.conn, f.cameBack = c, c.cameStraightBack(reads)
 		away = c.preferReplicas(f, reads, now)
 	}

@@ -31,7 +31,18 @@ func (c *directConn) Coordinator(r compat.Request, named wire.Broker, key string
 	if !isGroup && r.HasOneLeader() { // one connection then shows which of its batches were sent after an abort
 		return c.oneLeader(c.mapFor(r).client), true
 	}
+	if !isGroup && c.mayDialDeadAlias(named) {
+		return c.Cluster.Self(), true
+	}
 	return named, !isGroup || !c.awaitsOwner(named, key, now)
+}
+
+// mayDialDeadAlias is true of a franz-go that may still have a node at an alias (alias.go) which has since failed. It takes only
+// the id from FindCoordinator, and would repeat EndTxn there without asking for Metadata. A member does ask, once it has lost its session.
+func (c *directConn) mayDialDeadAlias(named wire.Broker) bool {
+	r := c.snapshot()
+	_, cameLately := r.arrivals[named.ID]
+	return cameLately && len(r.absences) > 0 && r.absenceOf(c.self()) == nil && c.asksSeldom() && c.takesAliases() && c.Cluster.Forwards()
 }
 
 // awaitsOwner reports whether to tell a client that there is no coordinator, where this node would name itself for want of an owner.
@@ -74,7 +85,7 @@ func (c *directConn) mayHaveFrozenNode(now instant) bool {
 // CoordinatorError takes the outcome of a heartbeat or a commit. If that would have Java look for its coordinator at a bad time,
 // Java is told to try again here. Any node serves any group, and nothing ends its wait for a frozen one.
 func (c *directConn) CoordinatorError(err error, now instant) error {
-	if code := compat.GroupCode(err); code != kerr.NotCoordinator.Code && code != kerr.CoordinatorNotAvailable.Code {
+	if !coordinatorMoved(err) {
 		c.failingSince.Store(0)
 		return err
 	}
@@ -83,4 +94,9 @@ func (c *directConn) CoordinatorError(err error, now instant) error {
 		return kerr.CoordinatorLoadInProgress
 	}
 	return err
+}
+
+func coordinatorMoved(err error) bool {
+	code := compat.GroupCode(err)
+	return code == kerr.NotCoordinator.Code || code == kerr.CoordinatorNotAvailable.Code
 }

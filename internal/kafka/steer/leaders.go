@@ -29,12 +29,31 @@ func (v *clientView) SameForAll() bool {
 	return v.picks == nil && v.away == nil && v.wide.nodes == nil && v.only == nil && len(v.standIns) == 0
 }
 
-func (v *clientView) Show(p *kmsg.MetadataResponseTopicPartition, name format.Partition, route *PartitionRoute) {
-	if name.Index == 0 {
-		v.ids = v.wide.dealer(name.Topic)
+func (v *clientView) BeginTopic(topic format.TopicID, routes []PartitionRoute) {
+	if v.wide.width == 0 {
+		return
 	}
+	v.ids = newDealer(topic, v.wide.width)
+	var p kmsg.MetadataResponseTopicPartition
+	for i := range routes {
+		if v.showNodes(&p, format.Partition{Topic: topic, Index: int32(i)}, &routes[i]); slices.Contains(v.wide.nodes, p.Leader) {
+			v.ids.all[p.Leader]++
+		}
+	}
+	if v.wide.pools {
+		v.ids.pool()
+	}
+}
+
+func (v *clientView) Show(p *kmsg.MetadataResponseTopicPartition, name format.Partition, route *PartitionRoute) {
 	v.showNodes(p, name, route)
-	v.ids.deal(p)
+	if node := p.Leader; slices.Contains(v.wide.nodes, node) {
+		p.Leader = wideID(v.ids.deal(node, func(int32) int { return v.wide.ids }))
+		p.Replicas[0], p.ISR[slices.Index(p.ISR, node)] = p.Leader, p.Leader
+		if slices.Contains(p.Replicas[1:], p.Leader) {
+			p.Replicas, p.ISR = p.Replicas[:1], append(p.ISR[:0], p.Leader)
+		}
+	}
 }
 
 // showNodes gives each node its own broker id.

@@ -29,12 +29,18 @@ func (c *directConn) Delay(r compat.Request, now instant) (wait Wait) {
 
 // awaitsNews reports whether to hold an answer that the client will have to live with. It asks the moment that a connection
 // breaks, which is before this node knows why. One that is starting, or that asks often, is not kept waiting.
+//
+// A librdkafka consumer that read nothing from the dead node does not ask again at all. It dials that node until a reply leaves
+// it out, and waits four times as long after each refusal, even if the node is back by then and has its partitions.
 func (c *directConn) awaitsNews(now instant) bool {
-	if !c.asksSeldom() || !c.client.Discovered() {
+	gap := timing.MetadataGap
+	if c.client.Gets(compat.SpareJoins) && c.fetches.Load() {
+		gap = 5 * newsTime // its fetches wait behind the answer
+	} else if !c.asksSeldom() || !c.client.Discovered() {
 		return false
 	}
 	last := instant(c.askedAt.Swap(int64(now)))
-	return last == 0 || now-last >= timing.MetadataGap
+	return last == 0 || now-last >= gap
 }
 
 // onlyWrites is true of a client that has no use for a node that only serves readers, and that
@@ -43,6 +49,15 @@ func (c *directConn) awaitsNews(now instant) bool {
 func (c *directConn) onlyWrites() bool {
 	return c.client.Gets(compat.OwnersForWriters) && c.client.HasProduced()
 }
+
+func (c *directConn) Brokers() (all []wire.Broker, self wire.Broker) {
+	if all, self = c.Cluster.Brokers(), c.Cluster.Self(); !hasID(all, self.ID) {
+		all = append(slices.Clip(all), self)
+	}
+	return all, self
+}
+
+func (c *directConn) Share() Share { return nil }
 
 func (c *directConn) Leaders(r compat.Request) Leaders {
 	return &clientView{picks: c.mapFor(r).picks, brokers: c.Cluster.Brokers()}
@@ -94,7 +109,7 @@ func (c *directConn) Metadata(q MetadataQuery, describe func(Leaders) []wire.Bro
 }
 
 func (c *directConn) viewFor(q MetadataQuery, own clientMap, living []wire.Broker) *clientView {
-	view := &clientView{picks: own.picks, away: c.deflection(q), brokers: living, wide: c.wideMapFor(q.Body, own.client)}
+	view := &clientView{picks: own.picks, away: c.deflection(q), brokers: living, wide: c.widening.mapFor(q.Body, own.client)}
 	// Told of no leader, aiokafka drops a batch that has waited too long, and never fills the gap in its sequences. A refusal it retries for ever.
 	if q.MayBeAiokafka() {
 		view.standIns = []wire.Broker{c.Cluster.Self()}

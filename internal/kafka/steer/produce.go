@@ -29,10 +29,7 @@ func (c *directConn) RouteBatch(p *ProduceRoute, try *compat.Attempt, b batch.Ba
 }
 
 func (c *directConn) RouteAppends(p *ProduceRoute, appends []lane.Append) error {
-	if !c.appended && c.widens() {
-		c.noteWidth(p.Client())
-	}
-	c.appended = true
+	c.widening.noteAppend(p.Request)
 	err := c.keepWhole(p, appends)
 	if p.noteForDrain(len(appends)); err == nil {
 		err = c.sendOff(p, appends)
@@ -55,6 +52,10 @@ func (c *directConn) RedirectAppends(p *ProduceRoute, ownerless map[format.Parti
 		p.brokers.alias(routes, c.snapshot(), []absence{{Broker: c.Cluster.Self()}}) // if it is leaving, franz-go's other partitions go too
 	}
 	p.Endpoints = c.hintedWidely(p)
+}
+
+func (c *directConn) Widen(r compat.Request, use compat.WindowUse, now instant) (asked bool) {
+	return c.widening.Widen(r, use, now)
 }
 
 func (d *Direct) ownsAll(appends []lane.Append) bool {
@@ -104,7 +105,7 @@ func (c *directConn) nudge(p *ProduceRoute, try *compat.Attempt, b batch.Batch) 
 		}
 		return false
 	case found == noFault:
-		return w.midstream && (c.knowsNoOtherNode(now) || c.owesWideMap(p.Request, now))
+		return w.midstream && c.knowsNoOtherNode(now) || c.widening.owed(p.Request, name.Topic, now)
 	case found == leadsElsewhere && w.takesAliases() && c.asksSeldom() && c.writing.rest <= StrayRest:
 		// After a hint that is out of date, franz-go asks for Metadata if it may, and sends the batch again without waiting for that.
 		try.Leader = p.brokers.hint(c.mapFor(p.Request), name)
@@ -139,7 +140,7 @@ func (w *routedProducer) minds(a *absence) (time.Duration, bool) {
 	if w.conn.rebootstraps() {
 		return a.doubt() + RebootstrapDelay - SilenceDelay, a.silent && !a.listed
 	}
-	return a.doubt(), w.takesAliases() && w.bears(a)
+	return a.producersDoubt(), w.takesAliases() && w.bears(a)
 }
 
 // bears reports whether an alias for a node can only help. The client drops its requests there, and without idempotence it then
@@ -171,6 +172,8 @@ func (w *routedProducer) strays(p format.Partition, lane format.LaneID) (time.Du
 		return 0, false
 	} else if w.conn.Crowded() {
 		return 0, true // others need its connection
+	} else if w.conn.widening.pooled.Load() {
+		return 0, false
 	} else if owner, _, _ := routes.Leader(p); routes.InCrew(lane) && owner.ID != routes.Self().ID {
 		return strayGraceInCrew, true
 	}

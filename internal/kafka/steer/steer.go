@@ -1,6 +1,8 @@
 package steer
 
 import (
+	"errors"
+	"sync/atomic"
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kmsg"
@@ -12,12 +14,6 @@ import (
 	"driftlog/internal/log/lane"
 )
 
-// A Policy steers the clients of one listener.
-type Policy interface {
-	// Open is for a connection that has just been accepted.
-	Open(client *compat.Conn) Router
-}
-
 // A Router steers the client on one connection. None of its methods waits: the server carries out what they decide.
 type Router interface {
 	// Delay says what a Metadata or FindCoordinator request is to wait for.
@@ -26,6 +22,14 @@ type Router interface {
 	Metadata(q MetadataQuery, describe func(Leaders) []wire.Broker) BrokerList
 	// Leaders is for the other APIs that describe partitions.
 	Leaders(r compat.Request) Leaders
+	// Brokers is for the other APIs that describe those. self is the one that the client takes this node for.
+	Brokers() (all []wire.Broker, self wire.Broker)
+	// SteadyEpoch is the leader epoch that Metadata gives for a topic's whole life, if it does not give the log's.
+	SteadyEpoch(format.TopicID) (_ int32, ok bool)
+	// CheckEpoch takes the leader epoch that a request states as current. It returns the one for the log to check, or a refusal.
+	CheckEpoch(topic format.TopicID, stated int32) (forLog int32, code int16)
+	// Share is nil if the broker is a node, which lists what it has at the moment.
+	Share() Share
 
 	// RouteBatch returns nil if a valid batch is to be stored through this node. unfit is why the node cannot do that, or nil. It may set the attempt's Leader.
 	RouteBatch(p *ProduceRoute, try *compat.Attempt, b batch.Batch, unfit error) error
@@ -33,8 +37,8 @@ type Router interface {
 	RouteAppends(p *ProduceRoute, appends []lane.Append) error
 	// RedirectAppends sets the Leader of those that the log has refused with [lane.ErrNotOwner]. ownerless has the partitions for whose new owners the reply has waited.
 	RedirectAppends(p *ProduceRoute, ownerless map[format.Partition]bool)
-	// Widen is told how a producer uses its requests in flight. It reports whether that has more leaders to spread them over, and whether this node has just asked for those.
-	Widen(r compat.Request, use compat.WindowUse, now instant) (wide, asked bool)
+	// Widen is told how a producer uses its requests in flight. It reports whether this node has just asked that it have more leaders to spread them over.
+	Widen(r compat.Request, use compat.WindowUse, now instant) (asked bool)
 
 	// RouteReads returns nil if all the reads are to be served here, and otherwise a Redirect for each. It is asked again when there is [Tracker.News].
 	RouteReads(f *FetchRoute, reads []lane.Read, now instant) []Redirect
@@ -45,7 +49,7 @@ type Router interface {
 	Coordinator(r compat.Request, named wire.Broker, key string, isGroup bool, now instant) (_ wire.Broker, ok bool)
 	// RedirectsMember reports whether to refuse a heartbeat that could be served, so that its member looks for its coordinator.
 	RedirectsMember(group string, now instant) bool
-	// CoordinatorError takes the outcome of a request to a coordinator, and returns the one to give.
+	// CoordinatorError takes the outcome of a request to a coordinator, and returns the one to give, or [ErrReset].
 	CoordinatorError(err error, now instant) error
 
 	// ResetReason is asked every so often. Unless it is empty, the connection is reset.
@@ -54,12 +58,23 @@ type Router interface {
 	Closed()
 }
 
+// A Share is one broker's part of what clients add up from all. It does not depend on which node has what.
+type Share interface {
+	Shards() []format.Shard
+	Has(p format.Partition) bool
+}
+
+// ErrReset stands for no answer: the connection is reset.
+var ErrReset = errors.New("the client is to connect again")
+
 // A Wait comes before a reply that says where to go.
 type Wait struct {
 	// Time is waited first.
 	Time time.Duration
 	// Owners says to wait out a hand-over. In Metadata it also says to name no node that only serves readers.
 	Owners bool
+	// None says not even to wait until readers have somewhere to go.
+	None bool
 }
 
 // A MetadataQuery is a Metadata request.
@@ -89,14 +104,16 @@ type BrokerList struct {
 type Leaders interface {
 	// SameForAll reports whether each route is shown as it is, so that replies can share its encoding.
 	SameForAll() bool
-	// Show fills in a partition, and uses its slices again. Metadata shows each topic's partitions in order.
+	// BeginTopic comes before Metadata shows a topic's partitions, which it does in order.
+	BeginTopic(topic format.TopicID, routes []PartitionRoute)
+	// Show fills in a partition, and uses its slices again.
 	Show(p *kmsg.MetadataResponseTopicPartition, name format.Partition, route *PartitionRoute)
 }
 
 // A PartitionRoute is one partition before any client's map is applied.
 type PartitionRoute struct {
 	Lane format.LaneID
-	// Placed says that the lane is known, and Served that Replicas begins with a node that serves it.
+	// Placed says that the lane is known, and is otherwise where the partition began. Served says that Replicas begins with a node that serves it.
 	Placed, Served bool
 	LeaderEpoch    int32
 	Replicas       []int32
@@ -106,8 +123,14 @@ type PartitionRoute struct {
 type ProduceRoute struct {
 	*compat.Produce
 	Pause *PauseState
+	// Timeout is the one that the request states.
+	Timeout time.Duration
 	// Endpoints are the brokers that the reply lists beside its hints. An overdue reply may not read them.
 	Endpoints []wire.Broker
+	// Resets says to reset the connection in place of a reply.
+	Resets bool
+	// AwaitedOwner is for [lane.Append.AwaitedOwner].
+	AwaitedOwner atomic.Bool
 
 	brokers  hintedBrokers
 	producer routedProducer
@@ -119,9 +142,14 @@ type ProduceRoute struct {
 type FetchRoute struct {
 	compat.Request
 	Rack string
+	// Ends says to end the connection behind the reply.
+	Ends bool
 
 	brokers hintedBrokers
 	conn    *directConn // once its reads have been routed
+	// door takes the place of conn behind a door, and brief is for [FetchRoute.IdleWait].
+	door  *doorConn
+	brief bool
 	// routes is set once [routedConsumer.strays] has needed it, and lastRoutes once a read has been refused.
 	routes, lastRoutes clientMap
 	// cameBack is for [directConn.sendBack].

@@ -46,6 +46,8 @@ type nodeSnapshot struct {
 	failedAt instant
 	// absences are those that have not ended, oldest first.
 	absences []absence
+	// arrivals are those of the last AbsenceMemory, by broker.
+	arrivals map[int32]arrival
 	// recent are the brokers that have been listed within LingerTime.
 	recent []wire.Broker
 	// These are for marooned.go. elsewhere are the lost brokers that clients should try, and silentSince is the store's.
@@ -72,6 +74,9 @@ type absence struct {
 	relapsed bool
 	// declared says that the node itself asked to be kept from clients, so it has not merely stalled.
 	declared bool
+	// lanes are those that it owned. succeededAt is when other nodes were first seen to own them all, or 0.
+	lanes       []format.LaneID
+	succeededAt instant
 	// crews are all that it was in during the MapMemory before, the last first.
 	crews []Crew
 	// epochs are the leader epochs from just before. It is nil once they are long out of date.
@@ -124,8 +129,7 @@ type Tracker struct {
 	// present are the brokers that were listed and not silent.
 	present []wire.Broker
 	listed  map[int32]listing
-	back    map[int32]instant // when their last absences ended
-	former  []formerCrew      // oldest first
+	former  []formerCrew // oldest first
 	// received is how many bytes clients had sent by heardAt, and have sent still.
 	received int64
 	heardAt  instant
@@ -143,7 +147,7 @@ type formerCrew struct {
 
 // NewTracker returns one that has seen nothing yet.
 func NewTracker(cluster Cluster) *Tracker {
-	k := &Tracker{routes: cluster, listed: map[int32]listing{}, back: map[int32]instant{}}
+	k := &Tracker{routes: cluster, listed: map[int32]listing{}}
 	k.current.Store(&nodeSnapshot{news: make(chan struct{})})
 	return k
 }
@@ -168,14 +172,8 @@ func (k *Tracker) News() <-chan struct{} { return k.current.Load().news }
 // HasNews reports whether that is so now.
 func (k *Tracker) HasNews() bool { return k.current.Load().isNews() }
 
-// LastDeparture is when the last of the nodes that are still absent went, if any is.
-func (k *Tracker) LastDeparture() (at instant, ok bool) {
-	absences := k.current.Load().absences
-	if len(absences) == 0 {
-		return 0, false
-	}
-	return absences[len(absences)-1].since, true
-}
+// Absences counts the nodes that have gone, and are still remembered.
+func (k *Tracker) Absences() int { return len(k.current.Load().absences) }
 
 // FailedSince reports whether some node has died, frozen or been cut off since a time.
 func (k *Tracker) FailedSince(at instant) bool {
@@ -198,9 +196,9 @@ func (k *Tracker) next(now instant, firstListed *[]wire.Broker) *nodeSnapshot {
 			}
 		}
 	}
+	next.arrivals = k.arrivals(present, now)
 	for _, a := range absences {
 		if hasID(present, a.ID) {
-			k.back[a.ID] = now
 			continue
 		} else if now-a.since > AbsenceMemory {
 			continue
@@ -210,7 +208,11 @@ func (k *Tracker) next(now instant, firstListed *[]wire.Broker) *nodeSnapshot {
 		if now-a.since > RaisePatience {
 			a.epochs = nil
 		}
-		if a.silent && (a.declared || now-a.since >= a.doubt()) {
+		vacant := func(k Crew) bool { return slices.Contains(a.lanes, k.Lane) && (k.Owner == -1 || k.Owner == a.ID) }
+		if a.succeededAt == 0 && len(a.lanes) > 0 && !slices.ContainsFunc(nodes.Crews, vacant) {
+			a.succeededAt = now
+		}
+		if a.silent && (a.declared || now-a.since >= a.producersDoubt()) {
 			next.aliasedUntil = max(next.aliasedUntil, a.since+LingerTime+SilenceDelay)
 		}
 		next.absences = append(next.absences, a)
@@ -238,9 +240,43 @@ func (k *Tracker) next(now instant, firstListed *[]wire.Broker) *nodeSnapshot {
 // begin does not give a node that has only just come back the benefit of the doubt again. One that is cut off
 // does that, between showing by its heartbeats that it lives and saying that it yields.
 func (k *Tracker) begin(b wire.Broker, now instant, declared bool) absence {
-	maps.DeleteFunc(k.back, func(_ int32, at instant) bool { return now-at > RelapseTime })
-	_, relapsed := k.back[b.ID]
-	return absence{Broker: b, since: now, relapsed: relapsed, declared: declared, crews: k.crewsOf(b.ID), epochs: k.epochs}
+	came := k.last.arrivals[b.ID]
+	a := absence{Broker: b, since: now, relapsed: came.endsAbsence && now-came.at <= RelapseTime, declared: declared, crews: k.crewsOf(b.ID), epochs: k.epochs}
+	for _, crew := range k.last.crews {
+		if crew.Owner == b.ID {
+			a.lanes = append(a.lanes, crew.Lane)
+		}
+	}
+	return a
+}
+
+// An arrival is when this node last saw another come. That one may have been absent before, unseen.
+type arrival struct {
+	at          instant
+	endsAbsence bool
+}
+
+// arrivals shares the last snapshot's map, unless that has to change.
+func (k *Tracker) arrivals(present []wire.Broker, now instant) map[int32]arrival {
+	arrivals, shared := k.last.arrivals, true
+	own := func() map[int32]arrival {
+		if shared {
+			arrivals, shared = map[int32]arrival{}, false
+			maps.Copy(arrivals, k.last.arrivals)
+		}
+		return arrivals
+	}
+	for id, came := range k.last.arrivals {
+		if now-came.at > AbsenceMemory {
+			delete(own(), id)
+		}
+	}
+	for _, b := range present {
+		if !hasID(k.present, b.ID) {
+			own()[b.ID] = arrival{now, k.last.absenceOf(b.ID) != nil}
+		}
+	}
+	return arrivals
 }
 
 // doubt is how long a node may yet turn out to have only stalled.
@@ -249,6 +285,14 @@ func (a *absence) doubt() time.Duration {
 		return SilenceDelay
 	}
 	return 0
+}
+
+// producersDoubt ends once the node's lanes have been taken. If it has only stalled, its producers have to go elsewhere all the same.
+func (a *absence) producersDoubt() time.Duration {
+	if a.succeededAt != 0 {
+		return min(a.doubt(), a.succeededAt-a.since)
+	}
+	return a.doubt()
 }
 
 // present are the brokers to which clients may go.

@@ -17,6 +17,7 @@ type Conn struct {
 	socket   socket
 	host     string    // the client's
 	tls      *tls.Conn // nil without TLS
+	relayed  *Relayed
 
 	ending, hurry chan struct{}
 	// reading and writing measure the pace of a client that keeps us waiting.
@@ -44,9 +45,17 @@ type Conn struct {
 	arrivals      arrivals
 	readerCharged bool
 	appends       bool // its last request was bulk
+	polled        bool // its socket can be read, parked and looked into without waiting
+	// began is when the first of its next request was read, or 0. enteredBytes is what that has of the gate's window.
+	began        Instant
+	enteredBytes int64
+	// sequels is how many more requests its turn at the gate is for.
+	sequels int
 
 	// The writer's own: what has been taken from calls and not yet sent.
 	outbox [][]byte
+	// nextToWrite is guarded by the lock of the server's writers.
+	nextToWrite *Conn
 
 	// These belong to the call that is first in the queue, and otherwise to whoever holds mu
 	// and sees no call in the queue.

@@ -8,8 +8,6 @@ import (
 	"fmt"
 	"io"
 	"time"
-
-	"driftlog/internal/admission"
 )
 
 const preambleBytes = SizeBytes + OpeningBytes
@@ -27,10 +25,23 @@ func (in *inbox) free() {
 	*in = inbox{}
 }
 
+// shrink is for a wait, which thousands of connections may share.
+func (in *inbox) shrink() {
+	if len(in.unread) <= InboxBytes/2 {
+		in.moveTo(newBuffer(len(in.unread)))
+	}
+}
+
+func (in *inbox) moveTo(b *buffer) {
+	kept := copy(b.bytes, in.unread)
+	in.free()
+	*in = inbox{b, b.bytes[:kept]}
+}
+
 // fill makes one call to read, for as much as fits.
 func (in *inbox) fill(read func([]byte) (int, error)) error {
-	if in.buffer == nil {
-		in.buffer = newBuffer(InboxBytes)
+	if in.buffer == nil || len(in.buffer.bytes) < InboxBytes {
+		in.moveTo(newBuffer(InboxBytes))
 	}
 	kept := copy(in.buffer.bytes, in.unread)
 	n, err := read(in.buffer.bytes[kept:])
@@ -62,7 +73,10 @@ type badRequest struct{ error }
 
 // serve starts the connection's requests, waiting for whatever it must, until the connection
 // is parked or ends.
-func (c *Conn) serve() { c.serveAfter(nil) }
+func (c *Conn) serve() {
+	growStack(0)
+	c.serveAfter(nil)
+}
 
 // readAndServe is serve for a connection that was postponed.
 func (c *Conn) readAndServe() {
@@ -85,16 +99,21 @@ func (c *Conn) serveAfter(err error) {
 	c.stopReading(err)
 }
 
-// serveReady is called for a parked connection that has bytes to read. It never waits: it
-// starts the small bulk requests that are most of a server's work, and leaves all else to serve.
+// serveReady is called for a parked connection that has bytes to read. It never waits: it starts the small
+// bulk requests that are most of a server's work, or puts one in the gate's queue, and leaves all else to serve.
 // The bytes may have been ready for so long.
 func (c *Conn) serveReady(unseen time.Duration) {
 	if c.arrivals.caughtUp(c.server.Now() - unseen); c.server.tabs.postpones(c) {
 		return
 	}
-	err := c.inbox.fill(c.socket.readNow)
+	c.polled = true
+	c.startReady(c.inbox.fill(c.socket.readNow))
+}
+
+// startReady goes on from a read of the socket, and never waits.
+func (c *Conn) startReady(err error) {
 	for started := true; started && err == nil; {
-		started, err = c.startAtOnce(unseen)
+		started, err = c.startAtOnce()
 	}
 	switch {
 	case err != nil:
@@ -107,7 +126,12 @@ func (c *Conn) serveReady(unseen time.Duration) {
 
 func (c *Conn) park() bool {
 	c.freeReader()
-	return c.socket.park(c)
+	sequels := c.sequels
+	if c.sequels = 0; c.socket.park(c) {
+		return true
+	}
+	c.sequels = sequels
+	return false
 }
 
 // parkOrWait is park for a socket that may instead wait there for its next bytes.
@@ -135,6 +159,13 @@ var (
 )
 
 func (c *Conn) stopReading(err error) {
+	if witness, is := c.protocol.(Witness); is {
+		witness.StoppedReading(err)
+	}
+	if err == errQueued {
+		return
+	}
+	c.leaveGate()
 	c.freeReader()
 	if bad, ok := errors.AsType[badRequest](err); ok {
 		c.refuse(bad)
@@ -163,29 +194,31 @@ func (c *Conn) readPreamble() (p preamble, err error) {
 	return p, nil
 }
 
-// startAtOnce starts the next request if it is bulk and needs no waiting of any kind.
+// startAtOnce starts the next request if it is bulk and needs no waiting of any kind, or puts it in the gate's queue.
 // Otherwise it leaves the inbox as it was.
-func (c *Conn) startAtOnce(unseen time.Duration) (started bool, err error) {
+func (c *Conn) startAtOnce() (started bool, err error) {
 	unread := c.inbox.unread
-	if len(unread) < preambleBytes || len(unread) < SizeBytes+c.inbox.frameBytes() {
+	if len(unread) < preambleBytes || len(unread) < min(SizeBytes+c.inbox.frameBytes(), InboxBytes) {
 		return false, nil
 	}
 	p, err := c.readPreamble()
-	if err != nil || !p.Bulk || !c.server.gate.TryEnter(p.gateBytes(), c.server.Now(), unseen) {
+	if err != nil || !p.Bulk || p.Delay > 0 {
 		return false, nil
 	}
-	if !c.server.memory.TryTake(p.Cost) {
-		c.server.gate.Leave(admission.Pass{Bytes: p.gateBytes()})
+	if err := c.enterGate(p); err != nil {
+		return false, err
+	}
+	if len(unread) < SizeBytes+p.frameBytes || !c.server.memory.TryTake(p.Cost) {
 		return false, nil
 	}
 	next := c.newCall(p, p.Cost)
-	next.began, next.pass = next.arrived, admission.Pass{Bytes: p.gateBytes(), Since: max(next.arrived-unseen, 1)}
 	next.frame = newBuffer(p.frameBytes)
 	copy(next.frame.bytes, unread[SizeBytes:])
 	if !next.request.Ready() || !c.enqueue(next) {
 		next.free()
 		return false, nil
 	}
+	next.began, next.pass, c.began = cmp.Or(c.began, next.arrived), c.takePass(next.arrived), 0
 	c.inbox.unread = unread[SizeBytes+p.frameBytes:]
 	return true, c.start(next, p)
 }
@@ -193,7 +226,7 @@ func (c *Conn) startAtOnce(unseen time.Duration) (started bool, err error) {
 // startNext reads and starts the request that has begun to arrive.
 func (c *Conn) startNext() error {
 	c.chargeReader()
-	began := c.server.Now()
+	c.began = cmp.Or(c.began, c.server.Now())
 	if err := c.awaitInbox(SizeBytes); err != nil {
 		return err
 	}
@@ -211,8 +244,15 @@ func (c *Conn) startNext() error {
 		return err
 	}
 	c.admitting.Store(true)
+	if err := c.awaitDelay(p); err != nil {
+		return err
+	}
+	if c.awaitPlaces(p.Plan); p.Bulk {
+		if err := c.enterGate(p); err != nil {
+			return err
+		}
+	}
 	defer c.admitting.Store(false)
-	c.awaitPlaces(p.Plan)
 	read := c.readCall
 	if p.Bulk {
 		read = c.readBulk
@@ -221,7 +261,7 @@ func (c *Conn) startNext() error {
 	if err != nil {
 		return err
 	}
-	if next.began = began; !c.enqueue(next) {
+	if next.began, c.began = c.began, 0; !c.enqueue(next) {
 		next.free()
 		return errFinishing
 	}
@@ -259,14 +299,10 @@ func (c *Conn) awaitInbox(want int) (err error) {
 	return err
 }
 
-// readBulk waits at the gate, and then reads the frame. It ends the connection of a client that has given up meanwhile.
+// readBulk reads a frame that has entered the gate.
 func (c *Conn) readBulk(p preamble) (next *Call, err error) {
-	g, bytes := c.server.gate, p.gateBytes()
-	if !g.TryEnter(bytes, c.server.Now(), 0) && !c.awaitGate(bytes) {
-		return nil, errFinishing
-	}
 	if len(c.inbox.unread) < SizeBytes+p.frameBytes {
-		c.entrance = entering(g, bytes)
+		c.entrance = entering(c.server.gate, c.enteredBytes)
 	}
 	if p.Abridge {
 		next, err = c.readAbridged(p)
@@ -275,37 +311,20 @@ func (c *Conn) readBulk(p preamble) (next *Call, err error) {
 	}
 	c.entrance.end()
 	if c.entrance = nil; err != nil {
-		g.Leave(admission.Pass{Bytes: bytes})
 		return nil, err
 	}
-	next.pass = admission.Pass{Bytes: bytes, Since: next.arrived}
+	next.pass = c.takePass(next.arrived)
 	growStack(0)
 	return next, nil
 }
 
-// growStack makes room for an append's way into its lane. A new goroutine's stack would otherwise grow at the far end of that,
-// under the lane's lock, where moving its twenty frames took 2% of a busy node's processor.
+// growStack makes room for a request's way into its lane or shard. A new goroutine's stack would otherwise grow at the far end of that,
+// under a lock, where moving its twenty frames took 2% of a busy node's processor.
 //
 //go:noinline
 func growStack(at int) byte {
 	var room [6 << 10]byte
 	return room[at]
-}
-
-func (c *Conn) awaitGate(bytes int64) (admitted bool) {
-	g, patience := c.server.gate, c.protocol.Patience(c.inbox.unread[SizeBytes:])
-	if admitted = c.server.enterGate(bytes, patience, c.ending); admitted && (patience == Endless || !c.socket.hasHungUp()) {
-		return true
-	} else if admitted {
-		g.Leave(admission.Pass{Bytes: bytes})
-	}
-	select {
-	case <-c.ending:
-	default:
-		c.server.CountDropped("gave up waiting")
-		c.Finish()
-	}
-	return false
 }
 
 // readCall waits for memory, which is the server's back-pressure, and reads the whole frame.
@@ -426,6 +445,7 @@ func (c *Conn) awaitPlaces(p Plan) {
 	defer c.mu.Unlock()
 	c.clearing = p.Alone
 	for (c.places+p.places() > MaxPlaces || c.first != nil && c.mustAwaitTurnLocked(p)) && !c.finishing {
+		c.leaveGate() // its own client may keep it waiting
 		c.endHoldsIfBlockingLocked()
 		c.shortened.Wait()
 	}

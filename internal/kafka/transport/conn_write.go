@@ -9,17 +9,30 @@ import (
 // keptOutboxPieces is the most that an idle connection keeps room for.
 const keptOutboxPieces = 8
 
-// unlockAndWrite releases mu, and sends the replies whose turn has come. Promises are kept
-// through it, so it never waits: what the socket cannot take is left to a goroutine.
+// unlockAndWrite releases mu, and sends the replies whose turn has come.
+// It never waits: what the socket cannot take is left to a goroutine.
 func (c *Conn) unlockAndWrite() {
+	if c.unlockAsWriter() {
+		c.write(0)
+	}
+}
+
+// unlockAndQueue leaves that to the server's [writers].
+func (c *Conn) unlockAndQueue() {
+	if c.unlockAsWriter() {
+		c.server.writers.add(c)
+	}
+}
+
+// unlockAsWriter releases mu, and reports whether the caller has become the connection's writer.
+func (c *Conn) unlockAsWriter() bool {
+	defer c.mu.Unlock()
 	c.endHoldsIfBlockingLocked()
 	if c.hasWriter || c.first == nil || !c.first.answered {
-		c.mu.Unlock()
-		return
+		return false
 	}
 	c.hasWriter = true
-	c.mu.Unlock()
-	c.write(0)
+	return true
 }
 
 // write is the connection's writer until no reply is ready. The first sent calls are done with.

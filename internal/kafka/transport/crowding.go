@@ -33,6 +33,8 @@ type crowding struct {
 	lockedOutAt Instant
 	level       int
 	steppedAt   Instant
+	// userLockedOutAt is when [Conn.HasRoomAsOneOf] last said no.
+	userLockedOutAt Instant
 }
 
 type quietConn struct {
@@ -127,7 +129,7 @@ func (cr *crowding) step(now Instant, outpaced bool) int {
 	step := 0
 	switch elapsed := now - cr.steppedAt; {
 	case elapsed < CheckInterval:
-	case cr.lockedOutAt != 0 && now-cr.lockedOutAt < lately, outpaced && cr.level < mostOutpaced:
+	case cr.lockedOutAt != 0 && now-cr.lockedOutAt < lately, cr.userLockedOutAt != 0 && now-cr.userLockedOutAt < lately, outpaced && cr.level < mostOutpaced:
 		step = lockedOutStep
 	case elapsed >= easeInterval:
 		step = -1

@@ -30,6 +30,7 @@ func (s *Server) checkUntilShutdown() {
 		now := s.Now()
 		if s.paused() > 0 || s.awaitingRoom() > 0 || s.tabs.areWanted() || now-checked >= CheckInterval {
 			checked = now
+			s.sweepGate()
 			conns := s.allConns()
 			shortOfMemory, logjams := s.memory.Waiting() > 0, s.logjams(conns)
 			for _, c := range conns {
@@ -51,8 +52,8 @@ func (c *Conn) check(now Instant, shortOfMemory bool, logjams map[*admission.All
 	piled := c.first != nil && now-c.first.arrived > pressedPileTimeout && c.places > pilePlaces
 	hogsRoom := c.hogsRoomLocked(now, notTaking, logjams)
 	for next := c.first; next != nil && now-next.arrived > c.server.config.PromiseTimeout; next = next.next {
-		if next.promise != nil && now-next.arrived-time.Duration(next.promise.extra.Load()) > c.server.config.PromiseTimeout {
-			next.promise.answerLocked(true)
+		if next.promise != nil {
+			next.promise.overdueLocked(now - next.arrived)
 		}
 	}
 	c.unlockAndWrite()

@@ -45,7 +45,7 @@ func newJam(t *testing.T) *jam {
 // dial returns a connection that sends some bytes, and is closed when the server has closed it.
 func (j *jam) dial(bytes []byte) (closed <-chan struct{}) {
 	client, accepted := net.Pipe()
-	j.admit(accepted, time.Now(), newStreamSocket)
+	j.admit(&arrival{conn: accepted, notBefore: time.Now()}, newStreamSocket)
 	over := make(chan struct{})
 	go client.Write(bytes)
 	go func() {
@@ -175,7 +175,7 @@ func TestAServerWhoseClientsHaveGoneIsNotPressed(t *testing.T) {
 			t.Error("it is not pressed in a jam")
 		}
 		j.finish()
-		if time.Sleep(admission.MaxThrottle); j.Pressed() {
+		if time.Sleep(3 * time.Second); j.Pressed() {
 			t.Error("it is still pressed")
 		}
 	})

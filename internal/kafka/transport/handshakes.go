@@ -60,6 +60,12 @@ func WithTLS(tcp net.Listener, config *tls.Config) net.Listener {
 	return l
 }
 
+// WithSameTLS secures another listener as one from WithTLS is. Their handshakes take turns together.
+func WithSameTLS(tcp, secured net.Listener) net.Listener {
+	like := secured.(*tlsListener)
+	return &tlsListener{tcp, like.config, like.turns}
+}
+
 func (l *tlsListener) Accept() (net.Conn, error) {
 	tcp, err := l.Listener.Accept()
 	if err != nil {

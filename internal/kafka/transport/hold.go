@@ -77,6 +77,9 @@ func (d *delayedReplies) send(at Instant) {
 	delete(d.due, at)
 	d.mu.Unlock()
 	for _, c := range calls {
-		c.Answer()
+		conn := c.conn
+		conn.mu.Lock()
+		c.answered = true
+		conn.unlockAndQueue()
 	}
 }

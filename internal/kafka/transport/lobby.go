@@ -28,12 +28,13 @@ type arrival struct {
 	conn net.Conn
 	// It was accepted at one time, and cannot have been made before the other.
 	at, notBefore time.Time
+	relayed       *Relayed
 }
 
-func (l *lobby) enter(conn net.Conn, notBefore time.Time) {
+func (l *lobby) enter(a *arrival) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.waiting.PushBack(&arrival{conn, time.Now(), notBefore})
+	l.waiting.PushBack(a)
 	signal(l.arrived)
 }
 

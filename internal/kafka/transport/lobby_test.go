@@ -15,7 +15,7 @@ type namedConn struct {
 func TestALobbyAdmitsTheOldestOnceInATurnAndOtherwiseTheNewest(t *testing.T) {
 	l := &lobby{arrived: make(chan struct{}, 1)}
 	for _, name := range []byte("abcdefghijkl") {
-		l.enter(namedConn{name: name}, time.Time{})
+		l.enter(&arrival{conn: namedConn{name: name}, at: time.Now(), notBefore: time.Time{}})
 	}
 	close(l.arrived)
 	var order []byte

@@ -55,13 +55,16 @@ func newMetrics(registerer prometheus.Registerer, s *Server) *metrics {
 	gauge("driftlog_kafka_heavy_bytes", "Memory charged for heavy requests, such as lists of all topics.", s.roomInUse)
 	gauge("driftlog_kafka_heavy_waiting", "Heavy requests that wait for memory.", s.awaitingRoom)
 	gauge("driftlog_kafka_window_bytes", "How many bytes of appends may be unanswered, because they have been late. It is 0 while there is no such limit.", s.gate.Size)
-	gauge("driftlog_kafka_held_connections", "Connections whose next append waits for room in that window.", s.gate.Waiting)
+	gauge("driftlog_kafka_held_connections", "Connections whose next append waits to be admitted, because the node is overloaded.", s.gate.Waiting)
 	factory.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "driftlog_kafka_append_target_seconds", Help: "How long an append may take before it is late. It follows the store's latency.",
 	}, func() float64 { return s.gate.Target().Seconds() })
 	factory.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "driftlog_kafka_throttle_seconds", Help: "How long producers are asked to wait, because their appends are queueing.",
-	}, func() float64 { return s.gate.MeanThrottleTime().Seconds() })
+	}, func() float64 { return s.gate.ThrottleLeft().Seconds() })
+	factory.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "driftlog_kafka_queue_seconds", Help: "How long the oldest append has been waiting to be read.",
+	}, func() float64 { return s.gate.QueueTime().Seconds() })
 	total := func(name, help string, count *atomic.Int64) {
 		factory.NewCounterFunc(prometheus.CounterOpts{Name: name, Help: help}, func() float64 { return float64(count.Load()) })
 	}

@@ -18,6 +18,8 @@ type Promise struct {
 	charged int
 	pass    admission.Pass // guarded by conn.mu
 	extra   atomic.Int64   // a duration
+	// setAside says that the pass no longer counts in the gate's window.
+	setAside bool
 }
 
 // Extend gives the work at least so much longer than the server's PromiseTimeout. It takes no lock.
@@ -38,13 +40,22 @@ type Work interface {
 	EncodeReply(Occasion) (sendAt Instant, last bool)
 }
 
+// PatientWork may put off the answer that it is overdue.
+type PatientWork interface {
+	Work
+	// MayWait is asked at each check from then on, with the connection's lock held.
+	MayWait(waited time.Duration) bool
+}
+
 // An Occasion is when and why a promised reply is encoded.
 type Occasion struct {
 	Now Instant
 	// Overdue says that the work is still going on, and the reply must tell how far it has come.
 	Overdue bool
-	// Places is how many the connection's calls take, with this one.
+	// Places is how many the connection's calls take, with this one, and without those whose replies are leaving.
 	Places int
+
+	bytes int64
 }
 
 // ChargeBesideFrame accounts for what has been made of the frame, and is kept as long by the promise
@@ -79,22 +90,43 @@ func (p *Promise) Keep(failed bool) {
 		p.answerLocked(false)
 	}
 	p.conn.server.gate.Leave(p.pass)
-	p.conn.unlockAndWrite()
+	if failed { // a refusal leaves before the reader can meet the end of the stream, and close the connection
+		p.conn.unlockAndWrite()
+	} else {
+		p.conn.unlockAndQueue()
+	}
 	p.frame.free()
 	p.conn.server.memory.Give(p.charged)
+}
+
+// overdueLocked makes room in the window even for work that goes on waiting, so that it holds up no other.
+func (p *Promise) overdueLocked(waited time.Duration) {
+	extended := waited-time.Duration(p.extra.Load()) <= p.conn.server.config.PromiseTimeout
+	if patient, ok := p.work.(PatientWork); !extended && (!ok || !patient.MayWait(waited)) {
+		p.answerLocked(true)
+	}
+	if !p.setAside {
+		p.setAside = true
+		p.conn.server.gate.SetAside(&p.pass)
+	}
 }
 
 func (p *Promise) answerLocked(overdue bool) {
 	c, s := p.call, p.conn.server
 	now := s.Now()
-	sendAt, last := p.work.EncodeReply(Occasion{now, overdue, p.conn.places})
+	sendAt, last := p.work.EncodeReply(Occasion{now, overdue, p.conn.waitingPlacesLocked(), p.pass.Bytes})
 	if last {
 		p.conn.finishLocked()
 		p.conn.parting = p.conn.parting || len(c.encoded) > 0
 	}
-	if overdue {
-		s.gate.SetAside(&p.pass)
-	}
 	c.promise, p.call = nil, nil
 	c.answered = sendAt == now || !s.delayed.add(c, now, sendAt)
+}
+
+func (c *Conn) waitingPlacesLocked() int {
+	places := c.places
+	for call := c.first; call != nil && call.answered; call = call.next {
+		places -= call.places
+	}
+	return places
 }

@@ -9,7 +9,7 @@ import (
 // and NewRequest, and it may be serving other connections too, so they never wait.
 type Protocol interface {
 	// Plan decides from a frame's size and its first OpeningBytes, or fewer if that is all, whether
-	// it is read. An error ends the connection. It may be asked about one frame twice.
+	// it is read. An error ends the connection. It may be asked about one frame several times.
 	Plan(frameBytes int, opening []byte) (Plan, error)
 	// Patience is how long the client of a Bulk frame that begins so says that it will wait for the reply, or [Endless].
 	Patience(beginning []byte) time.Duration
@@ -22,6 +22,9 @@ type Protocol interface {
 	// Closed is called once, whichever side has closed the connection. Requests may still be running.
 	Closed()
 }
+
+// A Witness is a [Protocol] that is told why its connection is read no more, which may be a failed TLS handshake. It must not wait.
+type Witness interface{ StoppedReading(cause error) }
 
 // Endless is the patience of a client that states none, or wants its request carried out even if it hangs up.
 const Endless = 365 * 24 * time.Hour
@@ -47,6 +50,10 @@ type Plan struct {
 	RunsInTurn, Lengthy bool
 	// Greeting is for a request that only opens a connection. At shutdown, one that has had no other is reset.
 	Greeting bool
+	// Delay is how much longer the frame stays unread, because its client is over a quota.
+	Delay time.Duration
+	// OnlyForReply is for a request that is worth nothing if its client hangs up during that.
+	OnlyForReply bool
 }
 
 // A Request is the protocol's side of a [Call], which it embeds.

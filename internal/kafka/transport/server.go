@@ -8,6 +8,7 @@ import (
 	"maps"
 	"math"
 	"net"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -28,6 +29,9 @@ type Config struct {
 	PromiseTimeout time.Duration
 	// Window bounds the bulk requests in flight by what is answered in time. Without one, only memory does.
 	Window admission.Window
+	// AwaitSpare, if set, returns when the process has a processor to spare. Bulk requests are let in only as fast as it does.
+	AwaitSpare func()
+	Rounds     Rounds
 	// Outpaced, if set, reports whether other servers would serve some of its clients sooner. It must not wait.
 	Outpaced func() bool
 	// MemoryBytes bounds requests and replies in flight, and what connections keep. Heavy calls have three quarters as much again.
@@ -50,6 +54,14 @@ type Config struct {
 	Metrics prometheus.Registerer
 }
 
+// Rounds is for a server that reads its ready connections in rounds, as it does on Linux. Each field may be nil.
+type Rounds struct {
+	// Together is given each round to carry out, and so knows which requests came together.
+	Together func(read func())
+	// StoreLatency is what a bulk request will wait for anyway. The longer that is, the further apart busy rounds are.
+	StoreLatency func() time.Duration
+}
+
 const (
 	defaultMemoryBytes     = 256 << 20
 	defaultConnectionBytes = 1 << 30
@@ -66,11 +78,14 @@ type Server struct {
 	metrics  *metrics
 	warnings rate.Sometimes
 	delayed  delayedReplies
+	writers  writers
 	gate     *admission.Gate
 	started  time.Time
 	// crowded is the level of crowding.
 	crowding crowding
 	crowded  atomic.Int32
+	// connectionLimit is how many it takes. Its listeners are all of one kind.
+	connectionLimit atomic.Int64
 	// congestedUntil is an instant. See portion.go.
 	congestedUntil    atomic.Int64
 	bytesIn, bytesOut atomic.Int64
@@ -108,6 +123,12 @@ func NewServer(config Config) *Server {
 	if config.WokeAt == nil {
 		config.WokeAt = func() time.Time { return time.Time{} }
 	}
+	if config.Rounds.Together == nil {
+		config.Rounds.Together = func(read func()) { read() }
+	}
+	if config.Rounds.StoreLatency == nil {
+		config.Rounds.StoreLatency = func() time.Duration { return 0 }
+	}
 	if config.Pressed == nil {
 		config.Pressed = func() bool { return false }
 	}
@@ -127,11 +148,16 @@ func NewServer(config Config) *Server {
 		conns:    make(map[*Conn]struct{}),
 		emptied:  make(chan struct{}),
 	}
-	s.gate = admission.NewGate(s.Now, config.Window)
+	processors := 0
+	if config.AwaitSpare != nil {
+		processors = runtime.GOMAXPROCS(0)
+	}
+	s.gate = admission.NewGate(s.Now, config.Window, processors)
 	s.tabs = newTabs(cmp.Or(config.ConnectionBytes, defaultConnectionBytes), s.Now, config.Pressed)
 	s.metrics = newMetrics(config.Metrics, s)
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	s.background.Go(s.checkUntilShutdown)
+	s.background.Go(s.keepGate)
 	return s
 }
 
@@ -153,25 +179,34 @@ func connectionsWithinFileLimit() int {
 
 // Serve accepts clients until Shutdown, and then returns nil. The listener may be of any kind,
 // but plain TCP and [WithTLS]'s are the cheapest.
-func (s *Server) Serve(listener net.Listener) error {
+func (s *Server) Serve(listener net.Listener) error { return s.serve(listener, nil) }
+
+func (s *Server) serve(listener net.Listener, greet Greeter) error {
 	defer listener.Close()
 	sockets, err := s.register(listener)
 	if sockets == nil {
 		return err
 	}
 	limit := min(s.config.MaxConnections, int(s.tabs.capacity-s.tabs.capacity/idleDivisor)/idleBytesOf(listener))
+	s.connectionLimit.Store(int64(limit))
 	lobby := &lobby{arrived: make(chan struct{}, 1)}
 	var admitting sync.WaitGroup
 	defer admitting.Wait()
 	defer close(lobby.arrived)
-	admitting.Go(func() { lobby.empty(func(a *arrival) { s.admit(a.conn, a.notBefore, sockets) }) })
+	admitting.Go(func() { lobby.empty(func(a *arrival) { s.admit(a, sockets) }) })
+	enter := func(a *arrival) {
+		if s.makeRoom(a.conn, s.connections()+lobby.size(), limit) {
+			lobby.enter(a)
+		}
+	}
+	greetings := &greetings{greet: greet}
+	defer greetings.close()
 	for backlog := backlogOf(listener); ; {
 		accepted, notBefore, err := backlog.accept()
 		switch {
-		case err == nil && !s.makeRoom(accepted, s.connections()+lobby.size(), limit):
 		case err == nil:
 			resetOnClose(accepted, true)
-			lobby.enter(accepted, notBefore)
+			greetings.begin(s, &arrival{conn: accepted, at: time.Now(), notBefore: notBefore}, enter)
 		case s.isStopping():
 			return nil
 		case errors.Is(err, net.ErrClosed):
@@ -194,8 +229,12 @@ func (s *Server) register(listener net.Listener) (socketMaker, error) {
 	return s.socketsFor(listener)
 }
 
-func (s *Server) admit(accepted net.Conn, notBefore time.Time, sockets socketMaker) {
+func (s *Server) admit(a *arrival, sockets socketMaker) {
+	accepted, notBefore := a.conn, a.notBefore
 	c := newConn(s, accepted)
+	if c.relayed = a.relayed; a.relayed != nil {
+		c.host = cmp.Or(a.relayed.Host, c.host)
+	}
 	c.age.NotBefore = notBefore
 	c.arrivals.caughtUp(max(notBefore.Sub(s.TimeOf(0)), 0))
 	c.protocol = s.config.Open(c)

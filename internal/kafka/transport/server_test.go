@@ -64,7 +64,7 @@ func TestAnOverduePromiseIsAnsweredInItsTurnAndKeepsItsFrame(t *testing.T) {
 		s := NewServer(Config{Open: func(*Conn) Protocol { return protocol }, PromiseTimeout: time.Second})
 		defer s.Shutdown(t.Context())
 		client, accepted := net.Pipe()
-		s.admit(accepted, time.Now(), newStreamSocket)
+		s.admit(&arrival{conn: accepted, notBefore: time.Now()}, newStreamSocket)
 
 		client.Write(framed("first", "", "x"))
 		first, second, third := <-protocol.started, <-protocol.started, <-protocol.started
@@ -108,7 +108,7 @@ func TestARequestThatCouldOnlyWaitIsNotReadWhileMemoryIsScarce(t *testing.T) {
 			defer s.Shutdown(t.Context())
 			client, accepted := net.Pipe()
 			defer client.Close()
-			s.admit(accepted, time.Now(), newStreamSocket)
+			s.admit(&arrival{conn: accepted, notBefore: time.Now()}, newStreamSocket)
 			go client.Write(framed(pair[:]...))
 			go io.Copy(io.Discard, client)
 			if synctest.Wait(); len(protocol.started) == 1 != waits {

@@ -21,6 +21,8 @@ type socket interface {
 	// read waits for at least one byte; readNow may return none.
 	read(p []byte) (int, error)
 	readNow(p []byte) (int, error)
+	// takeNews reports whether more may have come since the last read. If so, the caller must read.
+	takeNews() bool
 	// empty reports whether all that had come when it was called has been read. It does not wait.
 	empty() bool
 	// failed reports whether the next read is known to give an error, and nothing else.
@@ -242,6 +244,8 @@ func (s *streamSocket) empty() bool {
 	}
 	return n == 0 && !inKernel
 }
+
+func (s *streamSocket) takeNews() bool { return true }
 
 func (s *streamSocket) failed() bool { return s.readErr != nil && len(s.unread) == 0 }
 

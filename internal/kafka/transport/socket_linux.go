@@ -61,19 +61,29 @@ func (s *polledSocket) ringLocked() {
 func (s *polledSocket) park(c *Conn) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.rung {
-		s.rung = false
-		select {
-		case <-s.readable:
-			return false
-		default:
-		}
-	}
-	if !s.drained || s.hungUp {
+	if s.takeNewsLocked() {
 		return false
 	}
 	s.parked = c
 	return true
+}
+
+func (s *polledSocket) takeNews() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.takeNewsLocked()
+}
+
+func (s *polledSocket) takeNewsLocked() bool {
+	if s.rung {
+		s.rung = false
+		select {
+		case <-s.readable:
+			s.drained = false // TLS may have enough to give without a read of the socket
+		default:
+		}
+	}
+	return !s.drained || s.hungUp
 }
 
 func (s *polledSocket) readNow(p []byte) (int, error) {

@@ -9,12 +9,13 @@ import (
 	"os"
 	"runtime"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
 )
 
-// A poller watches many TCP connections with its own epoll, and serves those that are parked.
+// A poller watches all of a listener's TCP connections with its own epoll, and serves those that are parked.
 // It works in rounds: a bulk request waits far longer for its answer anyway, and waking
 // a thread for each request costs more than serving it (journal/connections.md).
 type poller struct {
@@ -30,13 +31,21 @@ type poller struct {
 }
 
 const (
-	// roundInterval is the most that a request waits for its round. An idle poller wakes at once.
-	roundInterval  = time.Millisecond
-	maxRoundEvents = 512
+	// roundInterval is how long a request may wait for its round. An idle poller wakes at once.
+	roundInterval = time.Millisecond
+	// After a round of busyEvents or more, it may be a roundsPerPut-th of the store's latency, up to mostIntervals times as long.
+	// That is measured again after roundsPerLook of them. See journal/rounds.md.
+	busyEvents, roundsPerPut, mostIntervals, roundsPerLook = 4, 40, 3, 64
+
+	maxEventsPerReader = 512
 	// After eventsPerTurn, all other work has a turn. Requests that have been read must be finished
 	// before more are: they wait for the processor a dozen times on their way to the store and back.
-	eventsPerTurn  = 32
-	coresPerPoller = 4
+	eventsPerTurn = 32
+	// Reading is nearly half of what a one-event request costs.
+	coresPerReader = 2
+	// A round has one more reader for each eventsPerReader. A thread that is woken for fewer spends
+	// more on waking, and on filling its core's caches, than on them (journal/hot-path.md).
+	eventsPerReader = 64
 )
 
 func idleBytesOf(listener net.Listener) int {
@@ -50,20 +59,13 @@ func (s *Server) socketsFor(listener net.Listener) (socketMaker, error) {
 	if backlogOf(listener).tcp == nil {
 		return newStreamSocket, nil
 	}
-	pollers := make([]*poller, max(1, runtime.GOMAXPROCS(0)/coresPerPoller))
-	for i := range pollers {
-		p, err := newPoller()
-		if err != nil {
-			return nil, err
-		}
-		pollers[i] = p
-		s.background.Go(func() { p.run(s.ctx) })
+	p, err := newPoller()
+	if err != nil {
+		return nil, err
 	}
-	growFileTable(pollers[0].epoll, min(s.config.MaxConnections, int(s.tabs.capacity)/idleBytesOf(listener)))
-	accepted := 0
+	s.background.Go(func() { p.run(s.ctx, s.config.Rounds) })
+	growFileTable(p.epoll, min(s.config.MaxConnections, int(s.tabs.capacity)/idleBytesOf(listener)))
 	return func(conn net.Conn) (socket, error) {
-		accepted++
-		p := pollers[accepted%len(pollers)]
 		if secured, isTLS := conn.(*tls.Conn); isTLS {
 			return p.adoptTLS(secured)
 		}
@@ -161,31 +163,72 @@ func (p *poller) dispatch(event unix.EpollEvent, unseen time.Duration) {
 	}
 }
 
-func (p *poller) run(ctx context.Context) {
+func (p *poller) run(ctx context.Context, rounds Rounds) {
 	defer p.close()
 	context.AfterFunc(ctx, func() { p.doorbell.Close() })
-	events := make([]unix.EpollEvent, maxRoundEvents)
-	// A poller that is short of processor has a queue in its sockets. That counts as part of each request's time,
-	// so the window shrinks until the queue is at the gate instead. All that was ready by caughtUp has been seen.
+	readers := max(1, runtime.GOMAXPROCS(0)/coresPerReader)
+	events := make([]unix.EpollEvent, readers*maxEventsPerReader)
+	cadence := cadence{storeLatency: rounds.StoreLatency}
+	// All that was ready by caughtUp has been seen.
 	for caughtUp := time.Now(); ctx.Err() == nil; {
 		began := time.Now()
-		ready, unseen := readyEvents(p.epoll, events), began.Sub(caughtUp)
-		for i, event := range ready {
-			if p.dispatch(event, unseen); (i+1)%eventsPerTurn == 0 {
-				runtime.Gosched()
-				unseen = time.Since(caughtUp)
-			}
-		}
+		ready := readyEvents(p.epoll, events)
 		if len(ready) == 0 {
 			if err := p.awaitDoorbell(events); err != nil && ctx.Err() == nil {
 				panic(fmt.Sprintf("transport: cannot wait for clients: %v", err))
 			}
 			caughtUp = time.Now()
-		} else if len(ready) < len(events) {
+			continue
+		}
+		rounds.Together(func() { p.serveRound(ready, min(readers, 1+len(ready)/eventsPerReader), caughtUp) })
+		if len(ready) < len(events) {
 			caughtUp = began
-			time.Sleep(roundInterval - time.Since(began))
+			time.Sleep(cadence.after(len(ready)) - time.Since(began))
 		}
 	}
+}
+
+// A cadence says how far apart rounds are.
+type cadence struct {
+	storeLatency func() time.Duration
+	busyRounds   int
+	busyInterval time.Duration
+}
+
+// after keeps rounds short while few clients speak, since those may be waiting for one answer after another.
+func (c *cadence) after(events int) time.Duration {
+	if events < busyEvents {
+		return roundInterval
+	}
+	if c.busyRounds%roundsPerLook == 0 {
+		c.busyInterval = min(max(c.storeLatency()/roundsPerPut, roundInterval), mostIntervals*roundInterval)
+	}
+	c.busyRounds++
+	return c.busyInterval
+}
+
+// serveRound returns when so many goroutines, of which the caller is one, have dispatched the events.
+// A socket has one event in a round, so no two of them meet at one.
+func (p *poller) serveRound(ready []unix.EpollEvent, readers int, caughtUp time.Time) {
+	var taken atomic.Int32
+	read := func() {
+		for served, unseen := 1, time.Since(caughtUp); ; served++ {
+			next := int(taken.Add(1)) - 1
+			if next >= len(ready) {
+				return
+			}
+			if p.dispatch(ready[next], unseen); served%eventsPerTurn == 0 {
+				runtime.Gosched()
+				unseen = time.Since(caughtUp)
+			}
+		}
+	}
+	var others sync.WaitGroup
+	for range readers - 1 {
+		others.Go(read)
+	}
+	read()
+	others.Wait()
 }
 
 func (p *poller) awaitDoorbell(scratch []unix.EpollEvent) error {

@@ -6,6 +6,7 @@ import (
 	"os"
 	"strings"
 	"testing"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -78,5 +79,21 @@ func TestTheTableOfFilesHasGrownBeforeClientsCome(t *testing.T) {
 	var files int
 	if fmt.Sscan(size, &files); files < s.config.MaxConnections {
 		t.Errorf("it has room for %d of %d", files, s.config.MaxConnections)
+	}
+}
+
+func TestARoundEndsOnlyWhenItsReadersHaveDispatchedEveryEvent(t *testing.T) {
+	for _, readers := range []int{1, 2, 7} {
+		p, ready := new(poller), []unix.EpollEvent{}
+		for fd := range int32(1000) {
+			p.sockets = append(p.sockets, &polledSocket{readable: make(chan struct{}, 2)})
+			ready = append(ready, unix.EpollEvent{Events: unix.EPOLLIN, Fd: fd})
+		}
+		p.serveRound(ready, readers, time.Now())
+		for fd, s := range p.sockets {
+			if len(s.readable) != 1 {
+				t.Fatalf("with %d readers, socket %d was told %d times", readers, fd, len(s.readable))
+			}
+		}
 	}
 }

@@ -84,6 +84,8 @@ func (ts *tabs) rankOf(c *Conn) int {
 	light := c.heavy == nil
 	c.mu.Unlock()
 	switch {
+	case c.appends && c.server.gate.Waiting() > 0:
+		return crowdsRank // it would only join that queue, with memory that others could use
 	case c.appends:
 		return producersRank
 	case light && (c.pastGreeting.Load() || ts.strangers.Allow()):

@@ -16,7 +16,7 @@ func TestAPostponedProducerKeepsItsLeeway(t *testing.T) {
 		s := NewServer(Config{Open: func(*Conn) Protocol { return protocol }, PromiseTimeout: time.Second, ConnectionBytes: capacity})
 		defer s.Shutdown(t.Context())
 		client, accepted := net.Pipe()
-		s.admit(accepted, time.Now(), newStreamSocket)
+		s.admit(&arrival{conn: accepted, notBefore: time.Now()}, newStreamSocket)
 		go io.Copy(io.Discard, client)
 		client.Write(framed("x"))
 		(<-protocol.started).promise.Keep(false)
@@ -55,7 +55,7 @@ func TestAPressedServerReadsFewerConnectionsAndKnowsSinceWhenTheyWaited(t *testi
 		time.Sleep(time.Until(wokeAt))
 		pressed.Store(true)
 		client, accepted := net.Pipe()
-		s.admit(accepted, dialled, newStreamSocket)
+		s.admit(&arrival{conn: accepted, notBefore: dialled}, newStreamSocket)
 		go client.Write(framed("x"))
 		time.Sleep(2 * time.Second)
 		if len(protocol.ages) > 0 {

@@ -42,7 +42,7 @@ func TestARequestThatIsLeftUnreadForMemoryHasWaited(t *testing.T) {
 		s := NewServer(Config{Open: func(*Conn) Protocol { return protocol }, PromiseTimeout: time.Second, ConnectionBytes: capacity})
 		defer s.Shutdown(t.Context())
 		client, accepted := net.Pipe()
-		s.admit(accepted, time.Now(), newStreamSocket)
+		s.admit(&arrival{conn: accepted, notBefore: time.Now()}, newStreamSocket)
 		others := tab{all: s.tabs}
 		others.borrow(2 * capacity)
 		go client.Write(framed("x"))
@@ -128,7 +128,7 @@ func TestARequestOnABusyConnectionIsNoYoungerThanItIsAndNotMuchOlder(t *testing.
 			stream, _ := newStreamSocket(accepted)
 			buffered := &bufferedSocket{socket: stream, room: 128 << 10, came: make(chan struct{}, 1)}
 			defer close(buffered.came)
-			s.admit(accepted, time.Now(), func(net.Conn) (socket, error) { return buffered, nil })
+			s.admit(&arrival{conn: accepted, notBefore: time.Now()}, func(net.Conn) (socket, error) { return buffered, nil })
 
 			var sent []time.Time
 			frame, failed := framed(strings.Repeat("x", c.bytes)), false

@@ -119,8 +119,7 @@ func Hidden(batches [][]byte, all []format.Abort) iter.Seq2[batch.Batch, bool] {
 			aborts[abort.Producer] = append(aborts[abort.Producer], abort)
 		}
 		for _, data := range batches {
-			for b := batch.First(data); b != nil; b = batch.First(data) {
-				data = data[len(b):]
+			for b := range batch.All(data) {
 				own := aborts[b.ProducerID()]
 				for len(own) > 0 && own[0].Marker < b.BaseOffset() {
 					own = own[1:]

@@ -100,6 +100,27 @@ func (w *walk) ages(root *format.Root, section format.Ref, from, by int64) (ages
 	return ages, ages[0].Stamp
 }
 
+// A Dated offset gets the Stamp by which its event had been appended. That stays 0 if the event is not in a pack yet.
+type Dated struct {
+	Root          *format.Root
+	Offset, Stamp int64
+}
+
+// Date fills in stamps. Where the index cannot be read in time, an event gets the later stamp of the events that it is listed with.
+func (x Index) Date(ctx context.Context, offsets []Dated) {
+	_ = x.runEach(ctx, store.CatchUp, len(offsets), func(w *walk, i int) {
+		d := &offsets[i]
+		w.visit(d.Root, d.Offset, func(ref format.Ref) step {
+			if d.Stamp = ref.Stamp; ref.Level > format.SectionLevel {
+				return enter
+			}
+			ages, _ := w.ages(d.Root, ref, d.Offset, ref.Stamp-1)
+			d.Stamp = ages[0].Stamp
+			return stop
+		})
+	})
+}
+
 // StampedAhead reports whether the log of any root has a stamp in the future.
 func (h *History) StampedAhead(now time.Time) bool {
 	for _, root := range h.roots {

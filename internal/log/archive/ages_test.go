@@ -132,3 +132,22 @@ func TestALongLeastLagDoesNotGiveEachPackItsOwnPass(t *testing.T) {
 		}
 	}
 }
+
+func TestAnOffsetIsDatedNoEarlierThanItsAppendAndNotMuchLater(t *testing.T) {
+	l := newTestLane(t)
+	appended := l.packQuietly(2, 3000)
+	l.append(part(1), 10, 0)
+	offsets := make([]Dated, len(appended)+1)
+	for i := range offsets {
+		offsets[i] = Dated{Root: l.history.Root(part(1)), Offset: int64(i)}
+	}
+	Index{Client: l.store, Cache: NewIndexCache(IndexCacheBytes)}.Date(t.Context(), offsets)
+	for i, at := range appended {
+		if late := time.UnixMilli(offsets[i].Stamp).Sub(at); late < -time.Millisecond || late > time.Minute+l.store.now.Sub(at)/100 {
+			t.Fatalf("offset %d, which is %v old, is dated %v late", i, l.store.now.Sub(at), late)
+		}
+	}
+	if stamp := offsets[len(appended)].Stamp; stamp != 0 {
+		t.Errorf("an event that is in no pack has the stamp %d", stamp)
+	}
+}

@@ -112,6 +112,7 @@ func (f *fortnight) seek(t testing.TB, random *rand.Rand, packs int64) (trips in
 }
 
 func TestAColdSeekThroughTwoLevelsOfPagesTakesFourRoundTrips(t *testing.T) {
+	t.Parallel()
 	const packs = fanOut*fanOut + 2*fanOut + 2
 	f, random, most := newFortnight(packs), rand.New(rand.NewPCG(1, 0)), 0
 	for range 100 {

@@ -34,33 +34,21 @@ func (s *GapSearch) Over() bool {
 
 // Take is given batches that have the offset before [GapSearch.From], and the aborts that concern them.
 func (s *GapSearch) Take(data []byte, aborts []format.Abort) {
-	to, gap := s.From(), &s.Trim.Gap
+	to := s.From()
 	if data = batch.Before(data, to); len(data) == 0 {
 		s.metEvent = true
 		return
 	}
-	afterAny := max(batch.First(data).BaseOffset(), s.State.Start)
-	afterVisible := afterAny
+	from := max(batch.First(data).BaseOffset(), s.State.Start)
 	for b, hidden := range Hidden([][]byte{data}, aborts) {
-		if b.Control() || b.Count() == 0 {
-			continue
-		}
-		if afterAny = max(afterAny, min(b.NextOffset(), to)); !hidden {
-			afterVisible, s.metEvent = afterAny, true
+		if !hidden && !b.Control() && b.Count() > 0 {
+			from, s.metEvent = max(from, min(b.NextOffset(), to)), true
 		}
 	}
-	if gap.Markers == gap.Hidden {
-		gap.Markers = s.Trim.Start - s.joined(afterAny, false)
+	if from == s.State.Start { // it goes on into the old gap
+		from = s.State.ReadableFrom()
 	}
-	gap.Hidden = s.Trim.Start - s.joined(afterVisible, true)
-}
-
-// joined is where a gap begins that reaches back to an offset. At the old start it goes on into the old gap.
-func (s *GapSearch) joined(offset int64, committed bool) int64 {
-	if offset == s.State.Start {
-		return s.State.ReadableFrom(committed)
-	}
-	return offset
+	s.Trim.Gap.Hidden = s.Trim.Start - from
 }
 
 // FindGaps takes searches through what is packed, sharing their round trips.

@@ -10,6 +10,16 @@
 // [History] is pure, and part of a lane's state. [Packer], [Keeper] and Pass are sequential procedures
 // over a store.Client, which return records for the lane to commit and delete only what a
 // committed History calls dead. [Reader] serves old data from memory of its own.
+//
+// A pack is read in chunks. Index pages ride inside the packs, and a partition's whole history hangs from one small root in the
+// lane's state. Retention goes by the store's clock, and a pack that is mostly dead is rewritten. If a segment cannot be read
+// back, the pack has a stand-in for its batches, and the segment is kept for as long as its events are
+// (journal/lost-segments.md). Reads of old data give way to live traffic when the store throttles or the network is full.
+//
+// A compacted partition has a base before its log: a flat list of packs with each key's last event. A pass maps the keys of the
+// log, and then replaces the base one pack at a time, oldest first, so it can stop anywhere and no deleted key comes back. Each
+// step is a record in the chain, with a version. A lane that the partition has left copies a higher version, and so learns
+// which of its packs are dead (journal/compaction.md).
 package archive
 
 import (
@@ -38,7 +48,8 @@ func replace(refs []format.Ref, ref format.Ref) []format.Ref {
 // A History is the fold of a lane's pack notices and trims. The zero History is empty.
 type History struct {
 	roots map[format.Partition]*format.KeptRoot
-	refs  int64 // in those
+	// refs and memoryBytes are sums over those.
+	refs, memoryBytes int64
 	// next is after every pack that has been announced. A pack of this lane that sorts before
 	// it is either in the index or never will be.
 	next format.PackID
@@ -56,6 +67,12 @@ func (h *History) Roots() (roots []*format.Root) {
 		roots = append(roots, h.Root(p))
 	}
 	return roots
+}
+
+// MemoryBytes is about what h takes.
+func (h *History) MemoryBytes() int64 {
+	const entryBytes = 96
+	return h.memoryBytes + entryBytes*int64(len(h.roots))
 }
 
 // Snapshot returns a History that later folding does not change. It shares the roots.
@@ -97,7 +114,7 @@ func (h *History) keep(root *format.Root) {
 
 // Drop forgets a partition. The packs that only it needed are left to the sweep.
 func (h *History) Drop(p format.Partition) {
-	h.refs -= int64(h.roots[p].Refs())
+	h.count(h.roots[p], -1)
 	delete(h.roots, p)
 }
 
@@ -108,8 +125,13 @@ func (h *History) put(root *format.KeptRoot) {
 	if h.roots == nil {
 		h.roots = map[format.Partition]*format.KeptRoot{}
 	}
-	h.refs += int64(root.Refs() - h.roots[root.Partition].Refs())
+	h.count(h.roots[root.Partition], -1)
+	h.count(root, +1)
 	h.roots[root.Partition] = root
+}
+
+func (h *History) count(root *format.KeptRoot, times int64) {
+	h.refs, h.memoryBytes = h.refs+times*int64(root.Refs()), h.memoryBytes+times*root.MemoryBytes()
 }
 
 // edit returns a copy of a partition's root.

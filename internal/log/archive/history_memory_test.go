@@ -2,7 +2,6 @@ package archive
 
 import (
 	"context"
-	"reflect"
 	"testing"
 	"time"
 
@@ -12,8 +11,8 @@ import (
 )
 
 func (h *History) rootBytes() (bytes int64) {
-	for _, root := range h.Roots() {
-		bytes += int64(cap(root.Refs)) * int64(reflect.TypeFor[format.Ref]().Size())
+	for _, root := range h.roots {
+		bytes += root.MemoryBytes()
 	}
 	return bytes
 }
@@ -59,7 +58,7 @@ func TestTheShortestRootsOfAFullCatalogFitASmallNode(t *testing.T) {
 	const partitions, roomBytes = 50_000, 128 << 20 / 4
 	l, most := newTestLane(t), int64(0)
 	l.packer.RootBytes = func() int64 { return 0 }
-	const some = 1100 // which makes it a wide lane
+	const some = format.FewRoots + 1
 	for range 100 {
 		l.packRange(0, some)
 		most = max(most, weight.Of(&l.history)/some)
@@ -127,6 +126,7 @@ func TestALongRootIsShortenedByItsNextPack(t *testing.T) {
 }
 
 func TestManyShortRootsExpireWithFewGets(t *testing.T) {
+	t.Parallel()
 	const partitions, packs, kept = 600, 60, 20
 	l := newTestLane(t)
 	l.packer.RootBytes = func() int64 { return 0 }

@@ -78,7 +78,7 @@ func (k Keeper) Expire(ctx context.Context, h *History, logs []Log, now time.Tim
 	if k.Backlogged {
 		packs.room = 0
 	}
-	all, oldest := make([]format.Trim, len(logs)), map[format.Partition]age{}
+	all, oldest := make([]format.Trim, len(logs)), make(map[format.Partition]age, len(k.Ages.oldest))
 	err = k.runEach(ctx, len(logs), func(w *walk, i int) {
 		log, kept := logs[i], h.roots[logs[i].Partition]
 		if kept == nil {

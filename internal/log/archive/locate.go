@@ -82,11 +82,7 @@ func (r *Reader) locateAll(p *replay, now time.Time) {
 // locate reports whether the section at a cursor's frontier is known. It goes down as far as the cache has the pages.
 func (r *Reader) locate(c *cursor) bool {
 	if c.frontier >= c.section.End {
-		refs := c.root.Refs
-		if c.frontier < c.root.CleanTo() {
-			refs = c.root.Base.Refs
-		}
-		r.descend(c, refs)
+		r.descend(c, c.rootRefs())
 	}
 	for c.section.Level > format.SectionLevel && c.page == nil {
 		page := r.index.Cache.get(placeOf(c.section))
@@ -126,14 +122,15 @@ func (r *Reader) descend(c *cursor, refs []format.Ref) {
 
 // locateByHeads looks for a cursor's section in other cursors' heads. After a failure it trusts only its own root.
 func (r *Reader) locateByHeads(c *cursor) bool {
-	if c.frontier < c.root.CleanTo() || c.failedWith == c.root {
+	if c.failedWith == c.root {
 		return false
 	}
 	for _, h := range c.replay.early[:min(len(c.replay.early), 2*headsAhead)] {
-		if !h.ofLog || h.load.piece == nil {
+		if h.load.piece == nil {
 			continue
 		}
-		if chunks := h.load.piece.of(c.partition); len(chunks) > 0 && chunks[0].Base <= c.frontier && c.frontier < chunks[len(chunks)-1].End {
+		chunks := h.load.piece.of(c.partition)
+		if len(chunks) > 0 && chunks[0].Base <= c.frontier && c.frontier < chunks[len(chunks)-1].End && c.leadsTo(offerOf(chunks, h.ofLog)) {
 			section, sum := h.section, summarize(chunks)
 			section.Base, section.End, section.Bytes = sum.Base, sum.End, sum.Bytes
 			r.descend(c, []format.Ref{section})

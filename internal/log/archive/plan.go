@@ -77,9 +77,10 @@ type cursor struct {
 	root      *format.Root
 	named     int // by which fetch last
 
-	// blocks are pinned, and hold the offsets from offset up to frontier.
+	// blocks are pinned, and hold the offsets from offset up to frontier. The root is known to lead to them from heldFrom on.
 	blocks           []*block
 	offset, frontier int64
+	heldFrom         int64
 	heldBytes        int64
 	fedAt            time.Time
 	// weight is about how large its sections have lately been.
@@ -114,7 +115,9 @@ func (c *cursor) failure() error {
 
 // hold moves a cursor's frontier past a block.
 func (r *Reader) hold(c *cursor, b *block, now time.Time) {
-	r.blocks.pin(b)
+	if r.blocks.pin(b); len(c.blocks) == 0 {
+		c.heldFrom = c.frontier
+	}
 	c.blocks, c.frontier, c.fedAt = append(c.blocks, b), b.ref.End, now
 	c.chunks = after(c.chunks, c.frontier)
 	c.heldBytes += costOf(b.ref)
@@ -327,7 +330,7 @@ func (r *Reader) coalesce(first *cursor, limit int64, now time.Time) (get planne
 			if chunk.At < start {
 				continue
 			}
-			takers = append(slices.Clip(takers), r.arrivedAt(section.Partition, chunk, first)...)
+			takers = append(slices.Clip(takers), r.arrivedAt(section, chunk, first)...)
 			for _, c := range takers {
 				if placeOf(c.sized) == placeOf(chunk) {
 					chunk.Bytes = max(chunk.Bytes, c.sized.Bytes)
@@ -359,7 +362,7 @@ func (r *Reader) reachBack(c *cursor, maxBytes int64) (sections []format.Section
 	for ; first > 0 && start == all[first].Refs[0].At; first-- {
 		chunks := all[first-1].Refs
 		i := slices.IndexFunc(chunks, func(chunk format.Ref) bool {
-			return len(r.arrivedAt(all[first-1].Partition, chunk, c)) > 0
+			return len(r.arrivedAt(all[first-1], chunk, c)) > 0
 		})
 		if i < 0 || c.chunks[0].At-chunks[i].At > maxBytes || slices.ContainsFunc(chunks[i:], r.blocks.has) {
 			break
@@ -369,25 +372,16 @@ func (r *Reader) reachBack(c *cursor, maxBytes int64) (sections []format.Section
 	return all[first:], start
 }
 
-// arrivedAt returns the cursors whose frontier is in a chunk, and that have room for it.
-func (r *Reader) arrivedAt(partition format.Partition, chunk format.Ref, planning *cursor) (cursors []*cursor) {
-	for _, c := range r.cursors[partition] {
+// arrivedAt returns the cursors whose frontier is in a chunk of a section, whose roots lead there, and that have room for it.
+func (r *Reader) arrivedAt(section format.Section, chunk format.Ref, planning *cursor) (cursors []*cursor) {
+	offered := offerOf(section.Refs, planning.frontier >= planning.root.CleanTo())
+	for _, c := range r.cursors[section.Partition] {
 		hasRoom := c.heldBytes <= maxAheadBytes && (c.replay == planning.replay || c.replay.heldBytes <= r.shareBytes(c.replay))
-		if hasRoom && chunk.Base <= c.frontier && c.frontier < chunk.End && c.leadsTo(chunk, planning.frontier < planning.root.CleanTo()) {
+		if hasRoom && chunk.Base <= c.frontier && c.frontier < chunk.End && c.leadsTo(offered) {
 			cursors = append(cursors, c)
 		}
 	}
 	return cursors
-}
-
-// leadsTo reports whether a chunk with the offset at the cursor's frontier is what its root has there, or has the same batches.
-// Any chunk of the log has, but the partition may have other cursors that are at another version of its base.
-func (c *cursor) leadsTo(chunk format.Ref, ofBase bool) bool {
-	if c.frontier >= c.root.CleanTo() {
-		return !ofBase
-	}
-	refs := after(c.root.Base.Refs, c.frontier)
-	return len(refs) > 0 && refs[0].Pack == chunk.Pack
 }
 
 // expectsFellow reports whether a section will soon be wanted by a replay that looks like another

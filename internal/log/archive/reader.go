@@ -59,7 +59,8 @@ type Fetch struct {
 }
 
 // A Reader serves a node's reads of packs, within a memory budget of its own. It never blocks
-// its caller. plan.go decides what to load, locate.go finds it, room.go makes room for it, and recent.go says what may not wait.
+// its caller. plan.go decides what to load, locate.go finds it, leads.go says which chunks may be served,
+// room.go makes room for them, and recent.go says what may not wait.
 type Reader struct {
 	ctx   context.Context
 	index Index
@@ -237,9 +238,10 @@ func (r *Reader) moveTo(c *cursor, offset int64) {
 	c.offset, c.givenTo = offset, offset
 	for len(c.blocks) > 0 && c.blocks[0].ref.End <= c.offset {
 		r.letGo(c, c.blocks[0])
+		c.heldFrom = c.blocks[0].ref.End
 		c.blocks[0], c.blocks, c.offered = nil, c.blocks[1:], false
 	}
-	if len(c.blocks) == 0 && c.frontier != c.offset || len(c.blocks) > 0 && c.offset < c.blocks[0].ref.Base {
+	if len(c.blocks) == 0 && c.frontier != c.offset || len(c.blocks) > 0 && c.offset < c.heldFrom {
 		r.rewind(c)
 	}
 }
@@ -276,7 +278,7 @@ func (r *Reader) serve(c *cursor, read *Read, maxBytes int, atLeastOne bool) {
 
 // report counts a failure only if it comes again from the same root. The pack may have been merged into another since it was asked for.
 func (r *Reader) report(c *cursor, read *Read, err error) {
-	if c.failedWith == c.root {
+	if c.failedWith.Equal(c.root) {
 		read.Err = err
 	} else {
 		r.wake(c.replay)
@@ -313,14 +315,9 @@ func (c *cursor) give(read *Read, maxBytes int, atLeastOne bool) {
 
 // take adds as many as fit of some batches, and reports whether all did.
 func (read *Read) take(batches []byte, maxBytes int, atLeastOne bool) bool {
-	some := batch.Within(batches, max(0, maxBytes-read.Bytes))
-	if len(some) == 0 && read.Bytes == 0 && atLeastOne {
-		some = batch.First(batches)
-	}
-	if len(some) > 0 {
-		read.Batches, read.Bytes = append(read.Batches, some), read.Bytes+len(some)
-	}
-	return len(some) == len(batches)
+	pieces, bytes, all := batch.Take(read.Batches, batches, maxBytes-read.Bytes, atLeastOne && read.Bytes == 0)
+	read.Batches, read.Bytes = pieces, read.Bytes+bytes
+	return all
 }
 
 // noteSent says that the reply to one of a replay's fetches holds no blocks any more.

@@ -185,6 +185,7 @@ var slowReplayCases = []replayCase{
 var replaySeeds = flag.Int("replay-seeds", 1, "with how many draws of the store's latency each replay is run")
 
 func TestReplaysShareGetsWithinTheirMemory(t *testing.T) {
+	t.Parallel()
 	const memoryBytes = 96 << 20
 	l := newTestLane(t)
 	l.packZipf(4, 64<<20)

@@ -171,9 +171,7 @@ func (s *scan) showNext(ctx context.Context, show func(shown) (bool, error)) (mo
 		if err != nil {
 			return false, err
 		}
-		data = batch.From(data, s.next)
-		for b := batch.First(data); b != nil && s.next < s.to; b = batch.First(data) {
-			data = data[len(b):]
+		for b, _, rest := batch.Cut(batch.From(data, s.next)); b != nil && s.next < s.to; b, _, rest = batch.Cut(rest) {
 			end := min(s.to, b.NextOffset())
 			if more, err = show(shown{b, s.next, end, chunk.ages, b.Control() || get.aborted(b)}); !more || err != nil {
 				return false, err

@@ -60,6 +60,13 @@ func TestLanesShareWhatAnAlertLeavesOfTheBudget(t *testing.T) {
 	}
 }
 
+func TestANewOwnerOwesNothingForItsHeartbeats(t *testing.T) {
+	budget := New(interval, store.TwinsAuto, spender{func() int64 { return 1000 }, plain})
+	if plan := budget.Spend(time.Unix(3600, 0), Flush{}); plan.Wait > 0 {
+		t.Errorf("its second flush waits for %v", plan.Wait)
+	}
+}
+
 func TestAFloodOfOtherPutsDoesNotStopAChain(t *testing.T) {
 	if rate := flushFor(1, 1000)[0]; rate < 0.99/chain.PulseInterval.Seconds() {
 		t.Errorf("only %.1f flushes a second", rate)
@@ -90,104 +97,19 @@ func TestWhileTheStoreRationsRequestsFlushesAreFewerAndNotCutSmaller(t *testing.
 	}
 }
 
-func TestPairsArePaidForByFlushingLessOften(t *testing.T) {
-	const seconds = 60
-	for name, c := range map[string]struct {
-		interval               time.Duration
-		lanes                  int
-		eventsPerMs, eventSize int
-		paired                 bool
+func TestTheMoreFlushesAreRefusedTheFewerAreInFlight(t *testing.T) {
+	for _, c := range []struct {
+		health store.Health
+		slots  int
 	}{
-		"a busy lane":     {interval, 1, 15, 1000, true},
-		"a quiet lane":    {interval, 1, 0, 1000, false},
-		"many bytes":      {interval, 1, 15, 5000, false},
-		"two lanes":       {interval, 2, 15, 1000, false},
-		"a long interval": {250 * time.Millisecond, 1, 15, 1000, false},
+		{store.Health{Throttling: true, Refused: 0.05}, 0},
+		{store.Health{Rationed: true, Refused: 0.2}, 0},
+		{store.Health{Rationed: true, Throttling: true, Refused: 0.2}, 2},
+		{store.Health{Rationed: true, Throttling: true, Refused: 0.9}, 1},
 	} {
-		var flushes, pairs int64
-		budget := New(c.interval, store.TwinsAuto, spender{func() int64 { return flushes + pairs }, store.Health{Straggling: true}})
-		last, next := make([]int64, c.lanes), make([]int64, c.lanes)
-		for now := range int64(seconds * 1000) { // in milliseconds
-			for lane := range next {
-				if now < next[lane] {
-					continue
-				}
-				events := 1 + c.eventsPerMs*int(now-last[lane])
-				plan := budget.Spend(time.UnixMilli(now), Flush{Waiters: events, Bytes: events * c.eventSize})
-				last[lane], next[lane] = now, now+max(plan.Wait, c.interval).Milliseconds()
-				flushes, pairs = flushes+1, pairs+int64(plan.Twins)
-			}
-		}
-		share, rate := float64(pairs)/float64(flushes), float64(flushes+pairs)/seconds
-		if c.paired && share < 0.95 || !c.paired && share > 0.05 || rate > min(50, float64(c.lanes)/c.interval.Seconds()+0.1) {
-			t.Errorf("%s: %.0f%% of flushes were pairs, and there were %.1f puts a second", name, 100*share, rate)
-		}
-	}
-}
-
-func TestAHurryAtMostTriplesTheBudget(t *testing.T) {
-	const seconds, lanes = 60, 2
-	var puts int64
-	budget := New(interval, store.TwinsAuto, spender{func() int64 { return puts }, plain})
-	budget.Hurry(time.Unix(seconds, 0))
-	var next [lanes]int64
-	for now := range int64(seconds * 1000) { // in milliseconds
-		for lane := range next {
-			if now >= next[lane] {
-				plan := budget.Spend(time.UnixMilli(now), Flush{Commits: true})
-				puts, next[lane] = puts+1+int64(plan.Twins), now+max(plan.CommitWait, interval).Milliseconds()
-			}
-		}
-	}
-	if rate := puts / seconds; rate < 3*47 || rate > 3*50 || budget.HurriedPuts() != puts*2/3 {
-		t.Errorf("%d puts a second, and %d of %d are counted as hurried", rate, budget.HurriedPuts(), puts)
-	}
-}
-
-func TestAHurryIsOnlyForLanesWithCommitsWhileItLastsAndWhereItHelps(t *testing.T) {
-	hurried := Plan{Twins: hurriedTwins, Wait: 2 * interval}
-	for name, c := range map[string]struct {
-		interval time.Duration
-		health   store.Health
-		atMs     int64
-		flush    Flush
-		want     Plan
-	}{
-		"commits":         {interval, plain, 0, Flush{Commits: true}, hurried},
-		"afterwards":      {interval, plain, 1000, Flush{Commits: true}, Plan{}},
-		"another lane":    {interval, plain, 0, Flush{}, Plan{}},
-		"late puts":       {interval, plain, 0, Flush{Commits: true, Late: true}, Plan{}},
-		"many bytes":      {interval, plain, 0, Flush{Commits: true, Bytes: 40e6}, Plan{}},
-		"a fast store":    {interval, store.Health{Latency: 14 * time.Millisecond}, 0, Flush{Commits: true}, Plan{}},
-		"a long interval": {60 * time.Millisecond, plain, 0, Flush{Commits: true}, Plan{}},
-	} {
-		budget := New(c.interval, store.TwinsAuto, spender{func() int64 { return 0 }, c.health})
-		budget.Hurry(time.UnixMilli(1000))
-		if got := budget.Spend(time.UnixMilli(c.atMs), c.flush); got != c.want {
-			t.Errorf("%s: %+v, want %+v", name, got, c.want)
-		}
-	}
-}
-
-func TestThePolicyAndTheStoresHealthSayWhichFlushesHaveTwins(t *testing.T) {
-	straggling := store.Health{Latency: plain.Latency, Straggling: true}
-	for name, c := range map[string]struct {
-		twins         store.TwinPolicy
-		health        store.Health
-		busy, hurried int
-	}{
-		"auto":             {store.TwinsAuto, plain, 0, 2},
-		"auto, stragglers": {store.TwinsAuto, straggling, 1, 2},
-		"always":           {store.TwinsAlways, plain, 1, 2},
-		"always, 503s":     {store.TwinsAlways, store.Health{Latency: plain.Latency, Straggling: true, Throttling: true}, 0, 0},
-		"late":             {store.TwinsLate, straggling, 0, 0},
-		"none":             {store.TwinsNone, straggling, 0, 0},
-	} {
-		budget := New(interval, c.twins, spender{func() int64 { return 0 }, c.health})
-		busy := budget.Spend(time.UnixMilli(0), Flush{Waiters: minPairedWaiters, Bytes: 1}).Twins
-		budget.Hurry(time.UnixMilli(1000))
-		if hurried := budget.Spend(time.UnixMilli(100), Flush{Commits: true}).Twins; busy != c.busy || hurried != c.hurried {
-			t.Errorf("%s: a busy flush has %d twins, and a hurried one %d", name, busy, hurried)
+		budget := New(interval, store.TwinsAuto, spender{func() int64 { return 0 }, c.health})
+		if got := budget.Spend(time.Unix(0, 0), Flush{}).Slots; got != c.slots {
+			t.Errorf("%+v allows %d slots, want %d", c.health, got, c.slots)
 		}
 	}
 }

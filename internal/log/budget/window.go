@@ -118,6 +118,9 @@ func (w *Window) Done(now, took time.Duration, bytes, underWay int64) {
 	}
 }
 
+// HeldBack says that work waits elsewhere, so the present span is no reason to open wide.
+func (w *Window) HeldBack() { w.filled = true }
+
 func vote(yes bool, bytes int64) int64 {
 	if yes {
 		return bytes

@@ -75,6 +75,26 @@ func TestUnderOverloadAWindowKeepsWorkTimelyAtFullSpeedAndThenOpensAgain(t *test
 	}
 }
 
+func TestAWindowWhoseClientsArePausedDoesNotOpenWideButStillGrows(t *testing.T) {
+	p := newPipe()
+	p.latency = 3 * testTarget
+	p.run(10*time.Second, capacity, false)
+	p.latency, p.backlog = testLatency, 0
+	runHeld := func(offered int64) (used float64) {
+		for range 1000 {
+			p.HeldBack()
+			used = p.run(20*time.Millisecond, offered, false)
+		}
+		return used
+	}
+	if runHeld(calmLoad / 10); p.Open() {
+		t.Error("a lull has opened it wide")
+	}
+	if used := runHeld(2 * capacity); used < 0.99 {
+		t.Errorf("when they come back, %.2f of the capacity is used", used)
+	}
+}
+
 func TestNoStallShrinksAWindow(t *testing.T) {
 	for _, stall := range []time.Duration{500 * time.Millisecond, 2 * time.Second, time.Minute} {
 		p := newPipe()

@@ -49,6 +49,13 @@ type diaries struct{}
 
 func (diaries) Strip(*format.Segment) {}
 
+func (diaries) Spare(context.Context, int64) chain.Room { return ample{} }
+
+type ample struct{}
+
+func (ample) Take(int64) bool { return true }
+func (ample) Give()           {}
+
 func (diaries) Load(_ context.Context, _ store.Client, lane format.LaneID, next format.Position) (chain.Fold, error) {
 	return &diary{Tip: chain.Tip{Lane: lane, Next: next}}, nil
 }

@@ -14,6 +14,16 @@ type Loader interface {
 	Load(ctx context.Context, client store.Client, lane format.LaneID, next format.Position) (Fold, error)
 	// Strip drops from a header whatever those folds have no use for.
 	Strip(*format.Segment)
+	// Spare returns memory for headers: so many bytes, and whatever more the node can spare.
+	Spare(ctx context.Context, assuredBytes int64) Room
+}
+
+// A Room is memory that nobody waits for.
+type Room interface {
+	// Take reports whether there is room for more. There always is for the first.
+	Take(bytes int64) bool
+	// Give returns all that was taken.
+	Give()
 }
 
 // ErrCollected means that an object was deleted while it was being read. If it is still needed, that is damage.

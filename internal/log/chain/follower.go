@@ -14,6 +14,8 @@ const (
 	// Slots are read firstProbes at a time and sealed firstSeals at a time, then twice as many
 	// after each round that does not reach the end. A live owner fills about 13 in a round.
 	firstProbes, firstSeals, maxLead = 4, 8, 256
+	// A standby's first round is longer, up to mostFirstSeals, if its owner has had so many in flight that all might be full.
+	mostFirstSeals = 2 * firstSeals
 	// coldProbes takes the place of firstProbes after a checkpoint, which a busy lane leaves
 	// up to 430 slots behind. Those then take four rounds, not seven.
 	coldProbes = 32
@@ -30,6 +32,8 @@ type Follower struct {
 	// AskPeers, if set, begins to ask other nodes how far they have seen the lane. What it returns gives the furthest answer.
 	// followed says that the epoch's owner has made this follower offers.
 	AskPeers func(followed bool) (answer func() format.Position)
+	// Passed is told how far a takeover has come.
+	Passed func(Stage)
 	// Cold, if set, is told of a read that is far longer than any of a lane with a recent checkpoint.
 	Cold ColdReader
 	// MayHaveMissedOffers says that the owner may have gone far past its last offer, as while this node was paused or cut off.
@@ -45,14 +49,14 @@ type Follower struct {
 	ahead map[format.Position]slot
 	// offered is the slot after the newest that an owner has said is committed.
 	offered format.Position
+	// inFlight is the most slots that the owner has lately had uncommitted, by its offers.
+	inFlight int
 	// witnessed is the slot after the newest that some node has seen committed by other means.
 	witnessed format.Position
 	// unlisted says that the store has not listed the slots when asked, which is not waited for twice.
 	unlisted bool
 	// prepared is the end at which Prepare has found nothing amiss.
 	prepared format.Position
-	// endSeen is where the last CatchUp stopped, if that slot and the next few were all empty.
-	endSeen format.Position
 }
 
 // A slot holds a segment or a seal.
@@ -73,7 +77,10 @@ type Progress struct {
 }
 
 func NewFollower(client store.Client, lane format.LaneID, loader Loader) *Follower {
-	return &Follower{client: client, lane: lane, loader: loader, ahead: map[format.Position]slot{}, offered: Nowhere, witnessed: Nowhere, endSeen: Nowhere, prepared: Nowhere}
+	return &Follower{
+		Passed: func(Stage) {}, client: client, lane: lane, loader: loader,
+		ahead: map[format.Position]slot{}, offered: Nowhere, witnessed: Nowhere, prepared: Nowhere,
+	}
 }
 
 // Fold is the fold so far, or nil before the first CatchUp.
@@ -122,6 +129,10 @@ func (f *Follower) Offer(object []byte) error {
 	}
 	if !s.sealed() {
 		at.Slot++
+		if at.Slot%witnessSlots == 0 {
+			f.inFlight--
+		}
+		f.inFlight = max(f.inFlight, min(int(at.Slot-s.segment.Committed), mostFirstSeals))
 	}
 	if f.offered.Before(at) {
 		f.offered = at
@@ -190,9 +201,6 @@ func (f *Follower) catchUp(ctx context.Context, lead int) (progress Progress, er
 			}
 			progress.Advanced = true
 		default:
-			if f.endSeen = Nowhere; next == from && len(f.ahead) == 0 {
-				f.endSeen = next
-			}
 			progress.Ownerless = sealed || next.Epoch == format.NoEpoch
 			return progress, nil
 		}
@@ -206,7 +214,7 @@ func (f *Follower) catchUp(ctx context.Context, lead int) (progress Progress, er
 func (f *Follower) read(ctx context.Context, lead int) (*format.Open, error) {
 	key := format.OpenKey(f.lane, f.next().Epoch+1)
 	pending := f.client.Start(ctx, store.Request{Op: store.Get, Class: store.Flush, Key: key})
-	if err := f.visit(ctx, lead, f.probeRequest, false); err != nil {
+	if err := f.visit(ctx, lead, f.probeRequest); err != nil {
 		return nil, err
 	}
 	open, err := Decode(pending.Wait(), format.DecodeOpen)
@@ -215,31 +223,33 @@ func (f *Follower) read(ctx context.Context, lead int) (*format.Open, error) {
 	} else if err != nil {
 		return nil, format.InObject(key, err)
 	}
-	return &open, f.visit(ctx, min(lead, int(open.ClosingSeal-f.next().Slot)), f.probeRequest, false)
+	return &open, f.visit(ctx, min(lead, int(open.ClosingSeal-f.next().Slot)), f.probeRequest)
 }
 
 func (f *Follower) probeRequest(at format.Position) store.Request {
 	return store.Request{Op: store.Get, Class: store.Flush, Key: format.SlotKey(f.lane, at), Range: store.Range{Length: HeadGuessBytes}}
 }
 
-// visit sends a request, side by side, for each of the next slots that is not known, and notes what they hold.
-func (f *Follower) visit(ctx context.Context, slots int, request func(format.Position) store.Request, stopAtSeal bool) error {
-	if f.next().Epoch == format.NoEpoch {
-		return nil
-	}
-	var positions []format.Position
-	var pending []store.Pending
-	for at := f.next(); at.Slot < f.next().Slot+format.Slot(slots); at.Slot++ {
+// unknownSlots are those of the next so many whose content is not known.
+func (f *Follower) unknownSlots(slots int) (unknown []format.Position) {
+	for at := f.next(); at.Epoch != format.NoEpoch && at.Slot < f.next().Slot+format.Slot(slots); at.Slot++ {
 		if _, known := f.ahead[at]; !known {
-			positions, pending = append(positions, at), append(pending, f.client.Start(ctx, request(at)))
+			unknown = append(unknown, at)
 		}
 	}
-	for i, at := range positions {
+	return unknown
+}
+
+// visit reads the next slots that are not known, side by side, and notes what they hold.
+func (f *Follower) visit(ctx context.Context, slots int, request func(format.Position) store.Request) error {
+	unknown := f.unknownSlots(slots)
+	pending := make([]store.Pending, len(unknown))
+	for i, at := range unknown {
+		pending[i] = f.client.Start(ctx, request(at))
+	}
+	for i, at := range unknown {
 		if err := f.note(ctx, at, pending[i].Wait()); err != nil {
 			return format.InObject(format.SlotKey(f.lane, at), err)
-		}
-		if stopAtSeal && f.ahead[at].sealed() {
-			break
 		}
 	}
 	return nil

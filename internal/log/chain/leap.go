@@ -13,6 +13,10 @@ import (
 const (
 	// leapHeadBytes takes the place of HeadGuessBytes when hundreds of slots are read at once.
 	leapHeadBytes = 8 << 10
+	// leapBytes of long heads are read at once, and more only while the loader has room for them.
+	leapBytes = 4 << 20
+	// headCopies is about what a head takes while it is read and decoded, for each of its bytes.
+	headCopies = 4
 	// leapPages bounds one leap, so that other lanes get their turn.
 	leapPages = 8
 )
@@ -114,9 +118,12 @@ func (f *Follower) foldListed(ctx context.Context, listed []store.Object) error 
 	for epoch := f.next().Epoch; epoch <= last && len(opens) <= len(positions); epoch++ {
 		opens = append(opens, f.client.Start(ctx, store.Request{Op: store.Get, Class: store.Flush, Key: format.OpenKey(f.lane, epoch+1)}))
 	}
-	if err := f.readHeads(ctx, positions); err != nil {
-		return err
-	}
+	first := f.next().Epoch
+	return f.readHeads(ctx, positions, func() error { return f.foldEpochs(opens[f.next().Epoch-first:]) })
+}
+
+// foldEpochs folds what is known, given the gets of the open records after the follower's epoch.
+func (f *Follower) foldEpochs(opens []store.Pending) error {
 	for _, pending := range opens {
 		epoch := f.next().Epoch
 		open, err := Decode(pending.Wait(), format.DecodeOpen)
@@ -132,29 +139,47 @@ func (f *Follower) foldListed(ctx context.Context, listed []store.Object) error 
 	return f.fold(nil)
 }
 
-// readHeads takes a second round trip, and no more, for those that are longer than was guessed.
-func (f *Follower) readHeads(ctx context.Context, positions []format.Position) error {
-	get := func(at format.Position, bytes int) store.Pending {
-		r := f.probeRequest(at)
-		r.Range.Length = int64(bytes)
-		return f.client.Start(ctx, r)
-	}
+// readHeads takes a second round trip for those that are longer than was guessed, and more only if they do not fit
+// in memory together. It has each lot folded before it reads the next.
+func (f *Follower) readHeads(ctx context.Context, positions []format.Position, fold func() error) error {
 	heads := make([]store.Pending, len(positions))
 	for i, at := range positions {
-		heads[i] = get(at, leapHeadBytes)
+		heads[i] = f.getHead(ctx, at, leapHeadBytes)
 	}
-	for i, at := range positions {
-		if headBytes, lacks := heads[i].Wait().LacksHead(); lacks {
-			heads[i] = get(at, headBytes)
+	for {
+		read, err := f.readLot(ctx, positions, heads, fold)
+		if positions, heads = positions[read:], heads[read:]; err != nil || len(positions) == 0 {
+			return err
 		}
 	}
-	for i, at := range positions {
+}
+
+// readLot finishes the first of some heads whose gets have begun, and at least one.
+func (f *Follower) readLot(ctx context.Context, positions []format.Position, heads []store.Pending, fold func() error) (read int, _ error) {
+	room := f.loader.Spare(ctx, headCopies*leapBytes)
+	defer room.Give()
+	for ; read < len(positions); read++ {
+		if headBytes, lacks := heads[read].Wait().LacksHead(); lacks {
+			if !room.Take(headCopies * int64(headBytes)) {
+				break
+			}
+			heads[read] = f.getHead(ctx, positions[read], headBytes)
+		}
+	}
+	for i, at := range positions[:read] {
 		if err := f.note(ctx, at, heads[i].Wait()); err != nil {
-			return format.InObject(format.SlotKey(f.lane, at), err)
+			return 0, format.InObject(format.SlotKey(f.lane, at), err)
 		}
 		heads[i] = nil
 	}
-	return nil
+	f.dropPassed() // an earlier lot may have ended their epoch
+	return read, fold()
+}
+
+func (f *Follower) getHead(ctx context.Context, at format.Position, bytes int) store.Pending {
+	r := f.probeRequest(at)
+	r.Range.Length = int64(bytes)
+	return f.client.Start(ctx, r)
 }
 
 // Confirm is a CatchUp after which the fold has all that was committed when it was called: the next

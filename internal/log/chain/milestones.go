@@ -21,7 +21,14 @@ func (t *Tip) Milestone(class store.Class) store.Request {
 
 // FindMilestone begins to look for a lane's newest. What it returns gives that, or [Nowhere].
 func FindMilestone(ctx context.Context, client store.Client, lane format.LaneID) (wait func() (format.Position, error)) {
-	request := store.Request{Op: store.List, Class: store.Flush, Key: format.LaneMilestonesPrefix(lane), Limit: 1}
+	return findMilestone(ctx, client, lane, milestoneRequest(lane))
+}
+
+func milestoneRequest(lane format.LaneID) store.Request {
+	return store.Request{Op: store.List, Class: store.Flush, Key: format.LaneMilestonesPrefix(lane), Limit: 1}
+}
+
+func findMilestone(ctx context.Context, client store.Client, lane format.LaneID, request store.Request) (wait func() (format.Position, error)) {
 	listing := client.Start(ctx, request)
 	return func() (format.Position, error) {
 		first, err := store.FirstWanted(ctx, client, request, listing.Wait(), isMilestoneOf(lane))

@@ -149,6 +149,18 @@ func (o *Owner) put(f *pendingSlot, now time.Duration) {
 	o.request(f.at, Request{Request: store.Request{Op: store.Claim, Body: [][]byte{f.head, f.body}}, Segment: f.segment, Waiters: len(f.waiters)})
 }
 
+// Revise gives a segment's put other bytes, which change the lane in the same way. The request must not have been sent: the one that
+// is returned takes its place, so the store only ever sees these bytes. It reports false if the epoch has ended.
+func (o *Owner) Revise(r Request, segment *format.Segment, head, body []byte) (_ Request, wanted bool) {
+	if o.phase == ended {
+		return Request{}, false
+	}
+	f := o.pending[r.slot-o.state.Next.Slot]
+	f.segment, f.head, f.body = segment, head, body
+	r.Segment, r.Body = segment, [][]byte{head, body}
+	return r, true
+}
+
 func (o *Owner) probe(now time.Duration) {
 	o.lastProbe, o.probingSince = now, min(o.probingSince, now)
 	o.draft.probed = o.draft.arrived

@@ -40,6 +40,8 @@ type pace struct {
 	probingSince time.Duration
 	// nextFlush is when the interval allows another segment, and deferred when the node's budget does.
 	nextFlush, deferred time.Duration
+	// narrow is what [Owner.Narrow] last said.
+	narrow int
 }
 
 func newPace(limits *Limits, clockMillis int64, now time.Duration) pace {
@@ -61,6 +63,9 @@ func (o *Owner) Pulse(on bool) { o.pulsing = on }
 // Defer puts off the next flush, unless its segment is full or the last.
 func (o *Owner) Defer(until time.Duration) { o.deferred = until }
 
+// Narrow has the same flushes wait while so many slots are in flight. With 0, only the window holds them.
+func (o *Owner) Narrow(slots int) { o.narrow = slots }
+
 // Deadline is when Tick next has something to do.
 func (o *Owner) Deadline() time.Duration { return min(o.nextPut(), o.nextProbe()) }
 
@@ -73,6 +78,8 @@ func (o *Owner) nextPut() time.Duration {
 		return o.lastPut
 	case changes && o.pulsing:
 		return min(max(o.nextFlush, o.deferred), o.lastPut+PulseInterval)
+	case o.narrow > 0 && o.sent >= o.narrow:
+		return Never
 	case changes:
 		return max(o.nextFlush, o.deferred)
 	case o.pulsing && o.content.Empty():

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"maps"
 	"math"
 	"slices"
 
@@ -35,11 +36,7 @@ type spiller struct {
 // Spill moves idle producers to the store, and the least recent of the others while the lane has
 // more than there is room for. It reports whether there may be more to do at once.
 func (c *Chores) Spill(ctx context.Context, limits producers.SpillLimits, room int) (more bool, err error) {
-	tables, more := c.idleTables(limits, room)
-	var rewrites []producers.Rewrite
-	for _, table := range tables {
-		rewrites = append(rewrites, table.Rewrites(limits)...)
-	}
+	tables, rewrites, more := c.idleTables(limits, room)
 	slices.SortStableFunc(rewrites, func(a, b producers.Rewrite) int { return cmp.Compare(len(b.Entries), len(a.Entries)) })
 	for i, entries := 0, 0; i < len(rewrites); i++ {
 		if entries += int(rewrites[i].Old.Producers); i == maxSpillsAtOnce || i > 0 && entries > max(room, limits.Producers) {
@@ -83,29 +80,32 @@ func (c *Chores) Spill(ctx context.Context, limits producers.SpillLimits, room i
 
 // idleTables copies what is to be spilled from the tables that are due, the largest first. It
 // takes only so many that folding the result holds no append up for long.
-func (c *Chores) idleTables(limits producers.SpillLimits, room int) (tables []*producers.Idle, more bool) {
+func (c *Chores) idleTables(limits producers.SpillLimits, room int) (tables []*producers.Idle, rewrites []producers.Rewrite, more bool) {
 	type candidate struct {
 		name    format.Partition
 		entries int
 	}
 	var due []candidate
 	var excess int
-	looked, idleSeconds := map[format.Partition]uint32{}, fold.Seconds(limits.IdleFor.Milliseconds())
+	if c.spiller.looked == nil {
+		c.spiller.looked = map[format.Partition]uint32{}
+	}
+	looked, idleSeconds := c.spiller.looked, fold.Seconds(limits.IdleFor.Milliseconds())
 	c.inspect(func(s *fold.State) {
+		maps.DeleteFunc(looked, func(name format.Partition, last uint32) bool {
+			return s.Held(name) == nil || fold.Seconds(s.ClockMillis)-last > idleSeconds/looksPerExpiry
+		})
 		excess = s.ProducerEntries() - room
-		for _, name := range s.Partitions() {
-			p := s.Held(name)
+		for _, p := range s.AllHeld() {
 			entries := p.Producers.Len()
-			last, known := c.spiller.looked[name]
-			if known && fold.Seconds(s.ClockMillis)-last <= idleSeconds/looksPerExpiry {
-				looked[name] = last
+			if entries+len(p.Spills.Refs) == 0 {
+				continue
 			}
-			if _, rests := looked[name]; entries+len(p.Spills.Refs) > 0 && (!rests || excess > 0 || entries > maxTableEntries) {
-				due = append(due, candidate{name, entries})
+			if _, rests := looked[p.Partition]; !rests || excess > 0 || entries > maxTableEntries {
+				due = append(due, candidate{p.Partition, entries})
 			}
 		}
 	})
-	c.spiller.looked = looked
 	slices.SortStableFunc(due, func(a, b candidate) int { return cmp.Compare(b.entries, a.entries) })
 	entriesLeft := min(maxTableEntries, max(room/2, limits.Producers))
 	for _, d := range due {
@@ -114,17 +114,25 @@ func (c *Chores) idleTables(limits producers.SpillLimits, room int) (tables []*p
 			continue
 		}
 		if entriesLeft <= 0 || len(tables) == maxSpillsAtOnce {
-			return tables, true
+			return tables, rewrites, true
 		}
+		var table *producers.Idle
 		c.inspect(func(s *fold.State) {
 			if p := s.Held(d.name); p != nil {
-				table := p.Producers.Idle(p.PartitionState, fold.Seconds(s.ClockMillis), idleSeconds, pressed)
+				table = p.Producers.Idle(p.PartitionState, fold.Seconds(s.ClockMillis), idleSeconds, pressed)
 				table.LeaderEpoch, looked[d.name] = s.LeaderEpochOf(p), fold.Seconds(s.ClockMillis)
-				tables, entriesLeft, excess = append(tables, table), entriesLeft-d.entries, excess-len(table.Entries)
 			}
 		})
+		if table == nil {
+			continue
+		}
+		entriesLeft, excess = entriesLeft-max(d.entries, 1), excess-len(table.Entries)
+		// Most tables of a wide lane have nothing to do. If they filled the round, every few would cost a look at them all.
+		if worthwhile := table.Rewrites(limits); len(worthwhile) > 0 || table.Forgettable(c.client.Time().Add(-limits.KeepFor)) > 0 {
+			tables, rewrites = append(tables, table), append(rewrites, worthwhile...)
+		}
 	}
-	return tables, false
+	return tables, rewrites, false
 }
 
 // stillNeeds reports false if a spill may rightly have gone, with its topic or after its partition.

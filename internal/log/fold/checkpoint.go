@@ -49,7 +49,7 @@ func ContinueCheckpoints(ctx context.Context, client store.Client, bounds format
 // checkpoint is all but the producers. No later segment changes it.
 func (s *State) checkpoint() *format.Checkpoint {
 	c := &format.Checkpoint{
-		Lane: s.Lane, Next: s.Next, Owner: s.Owner, Nonce: s.Nonce, ClockMillis: s.ClockMillis, CatalogSlots: s.CatalogSlots, Version: s.Version,
+		Lane: s.Lane, Next: s.Next, Owner: s.Owner, Nonce: s.Nonce, ClockMillis: s.ClockMillis, CatalogSlots: s.CatalogSlots, Version: s.Version, Trash: s.Trash,
 		History: s.history.Save(), SetAside: s.setAside, SweptTo: s.sweptTo, Moves: s.moves, Departures: s.Departures(), Needs: s.Needs,
 		Partitions: s.Share(),
 	}
@@ -69,11 +69,12 @@ func (s *State) SameAs(other *State) bool {
 
 // LoadCheckpoint returns the state in one checkpoint.
 func LoadCheckpoint(ctx context.Context, client store.Client, lane format.LaneID, next format.Position) (*State, error) {
-	root, err := GetRoot(ctx, client, store.Flush, format.CheckpointKey(lane, next))
+	var state *State
+	var root *format.Checkpoint
+	err := useRoot(ctx, client, store.Flush, format.CheckpointKey(lane, next), func(got *format.Checkpoint) { state, root = restore(got), got })
 	if err != nil {
 		return nil, err
 	}
-	state := restore(root)
 	if err := state.loadParts(ctx, client, store.Flush, root); err != nil {
 		return nil, err
 	}
@@ -89,10 +90,14 @@ func CheckCheckpoint(ctx context.Context, client store.Client, class store.Class
 	return NewState(root.Lane).loadParts(ctx, client, class, root)
 }
 
+// FromRoot returns the state in a checkpoint's root, without the producers that are in its parts.
+func FromRoot(root *format.Checkpoint) *State { return restore(root) }
+
 func restore(c *format.Checkpoint) *State {
 	s := NewState(c.Lane)
 	s.Next, s.Owner, s.Nonce, s.ClockMillis, s.CatalogSlots, s.Version = c.Next, c.Owner, c.Nonce, c.ClockMillis, c.CatalogSlots, c.Version
-	s.Needs, s.partitions = c.Needs, make(map[format.Partition]*Partition, len(c.Partitions))
+	s.Needs, s.Trash = c.Needs, c.Trash
+	s.partitions = make(map[format.Partition]*Partition, len(c.Partitions))
 	for _, p := range c.Partitions {
 		s.partitions[p.Partition] = &Partition{PartitionState: p}
 		s.unpackedBytes += format.BytesOf(p.Runs)

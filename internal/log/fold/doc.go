@@ -5,4 +5,7 @@
 //	checkpoints  checkpoint.go, with root.go and parts.go
 //	Follower     follower.go folds a lane in order to take it over
 //	Trace        trace.go finds a partition through moves, and bare.go has the state that readers need
+//
+// A State is shared until it changes. Chores, checkpoints and replicas point at the same partitions, and a segment copies only
+// those that it touches. A lane with very many partitions keeps their roots encoded (journal/wide-lanes.md).
 package fold

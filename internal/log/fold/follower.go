@@ -3,6 +3,7 @@ package fold
 import (
 	"context"
 
+	"driftlog/internal/admission"
 	"driftlog/internal/format"
 	"driftlog/internal/log/chain"
 	"driftlog/internal/store"
@@ -31,6 +32,10 @@ func (f *Follower) TakeOver(ctx context.Context, self format.NodeID, nonce forma
 type wholeLoader struct{}
 
 func (wholeLoader) Strip(*format.Segment) {}
+
+func (wholeLoader) Spare(ctx context.Context, bytes int64) chain.Room {
+	return admission.Spare(ctx, bytes)
+}
 
 func (wholeLoader) Load(ctx context.Context, client store.Client, lane format.LaneID, next format.Position) (chain.Fold, error) {
 	if next == chain.Nowhere {

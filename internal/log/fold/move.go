@@ -75,9 +75,9 @@ func (c Cargo) Empty() bool { return len(c.Partitions)+len(c.Shards) == 0 }
 // Holdings is what the lane holds now.
 func (s *State) Holdings() *format.Holdings {
 	h := &format.Holdings{AsOf: s.Next, CatalogSlots: s.CatalogSlots, Moves: s.moves}
-	h.Partitions = slices.Grow(h.Partitions, len(s.order))
-	for _, p := range s.order {
-		h.Partitions = append(h.Partitions, format.HeldPartition{Partition: p, LeaderEpoch: s.LeaderEpoch(p)})
+	h.Partitions = slices.Grow(h.Partitions, len(s.held))
+	for _, p := range s.held {
+		h.Partitions = append(h.Partitions, format.HeldPartition{Partition: p.Partition, LeaderEpoch: s.LeaderEpochOf(p)})
 	}
 	for shard := range s.shards {
 		h.Shards |= 1 << shard
@@ -194,7 +194,7 @@ func (s *State) adopt(a format.Adoption) error {
 	return nil
 }
 
-// maxParcelPartitions take a few megabytes at each node that folds them. Each is ten times as large in memory as in the store.
+// maxParcelPartitions take a few megabytes, and a tenth of a second, at each node that folds them. Each is ten times as large in memory as in the store.
 const maxParcelPartitions = 4096
 
 // FirstParcel takes about so many bytes, or else one partition or shard, and says how many it took.

@@ -55,13 +55,13 @@ func writeProducers(ctx context.Context, client store.Client, bounds format.Boun
 		last = PartSeries{}
 	}
 	w := partWriter{ctx: ctx, client: client, own: format.CheckpointParts{Next: root.Next}, lane: root.Lane}
-	ends := map[format.Partition]int64{}
+	ends := make(map[format.Partition]int64, len(last.ends))
 	// Appends wait for the lock, and fresh memory is slow. So tables are copied into one buffer, and from there once the lock is free.
 	var buffer []format.Producer
 	for _, p := range root.Partitions {
 		var changed format.ProducerTable
 		lock.Lock()
-		if current := state.partitions[p.Partition]; current != nil {
+		if current := state.partitions[p.Partition]; current != nil && current.Producers.Len() > 0 {
 			changed, ends[p.Partition] = current.Producers.SinceInto(buffer, p.Partition, last.ends[p.Partition]), p.End
 		}
 		lock.Unlock()
@@ -172,7 +172,7 @@ func (s *State) loadParts(ctx context.Context, client store.Client, class store.
 func (s *State) restoreProducers(tables []format.ProducerTable) {
 	for _, table := range tables {
 		if p := s.partitions[table.Partition]; p != nil {
-			p.Producers.RestoreAll(table, p.Spills)
+			s.changeProducers(p, func() { p.Producers.RestoreAll(table, p.Spills) })
 		}
 	}
 }

@@ -43,7 +43,7 @@ const LiveSegments = 96
 // Unpacked takes the last LiveSegments for live.
 func (s *State) Unpacked() Unpacked {
 	bytes := map[format.Position]int32{s.Next: 0}
-	for _, p := range s.partitions {
+	for _, p := range s.held {
 		for i := range p.Runs {
 			run := &p.Runs[i]
 			bytes[run.Segment] = max(bytes[run.Segment], run.From+run.Bytes)

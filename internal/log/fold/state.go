@@ -22,10 +22,15 @@ type State struct {
 	// Version is the write version as of those slots. Only what every node of this build reads may be written ahead of it.
 	Version format.Version
 	Needs   format.Needs
+	// Trash is as of those slots too. So any owner or replica of a lane that is past a deletion knows of it, whatever its node's catalog says.
+	Trash format.Trash
 
 	partitions map[format.Partition]*Partition
 	order      []format.Partition // the keys of partitions, sorted
+	held       []*Partition       // its values, likewise
 	shards     map[format.Shard]map[string][]byte
+	// producerEntries is the sum over the partitions' tables.
+	producerEntries int
 	// sharings counts the calls of Share, which may run side by side.
 	sharings atomic.Uint64
 
@@ -78,9 +83,9 @@ func (s *State) Held(p format.Partition) *Partition { return s.partitions[p] }
 // replicas cost a word a partition, and a copy only of those that are written to meanwhile.
 func (s *State) Share() (states []*format.PartitionState) {
 	s.sharings.Add(1)
-	states = slices.Grow(states, len(s.order))
-	for _, name := range s.order {
-		states = append(states, s.partitions[name].PartitionState)
+	states = slices.Grow(states, len(s.held))
+	for _, p := range s.held {
+		states = append(states, p.PartitionState)
 	}
 	return states
 }
@@ -98,6 +103,9 @@ func (s *State) edit(name format.Partition) *Partition {
 	return p
 }
 
+// AllHeld are the lane's partitions, in order. The caller must change nothing of them.
+func (s *State) AllHeld() []*Partition { return s.held }
+
 // HasShard reports whether a shard is on the lane.
 func (s *State) HasShard(shard format.Shard) bool { return s.shards[shard] != nil }
 
@@ -114,11 +122,13 @@ func (s *State) SetAside() []format.Position { return s.setAside }
 func (s *State) SweptTo() string { return s.sweptTo }
 
 // ProducerEntries counts the (producer, partition) pairs that the lane has in memory.
-func (s *State) ProducerEntries() (entries int) {
-	for _, p := range s.partitions {
-		entries += p.Producers.Len()
-	}
-	return entries
+func (s *State) ProducerEntries() int { return s.producerEntries }
+
+// changeProducers keeps that count.
+func (s *State) changeProducers(p *Partition, change func()) {
+	s.producerEntries -= p.Producers.Len()
+	change()
+	s.producerEntries += p.Producers.Len()
 }
 
 // Shards returns the lane's shards in order.
@@ -141,7 +151,7 @@ func (s *State) apply(segment *format.Segment) error {
 	s.Needs = s.Needs.After(segment)
 	for _, recalled := range segment.Recalled {
 		if p := s.partitions[recalled.Partition]; p != nil {
-			p.Producers.Restore(recalled.Producer)
+			s.changeProducers(p, func() { p.Producers.Restore(recalled.Producer) })
 		}
 	}
 	var from int32
@@ -188,7 +198,7 @@ func (s *State) applyRun(run *format.Run, from int32) error {
 	})
 	s.unpackedBytes, p.Legacy = s.unpackedBytes+int64(run.Bytes), nil
 	for _, sequence := range run.Sequences {
-		p.Producers.Record(sequence, Seconds(s.ClockMillis))
+		s.changeProducers(p, func() { p.Producers.Record(sequence, Seconds(s.ClockMillis)) })
 	}
 	return nil
 }
@@ -214,7 +224,7 @@ func (s *State) place(segment *format.Segment) error {
 	if placement.CatalogSlots <= s.CatalogSlots {
 		return format.Damaged("repeats the catalog up to slot %d", placement.CatalogSlots)
 	}
-	s.CatalogSlots, s.Version = placement.CatalogSlots, max(s.Version, placement.Version)
+	s.CatalogSlots, s.Version, s.Trash = placement.CatalogSlots, max(s.Version, placement.Version), placement.Trash
 	plain, own := segment.SplitPlacement()
 	if own != nil {
 		if err := s.adopt(*own); err != nil {
@@ -233,25 +243,41 @@ func (s *State) place(segment *format.Segment) error {
 		}
 		s.shards[shard] = map[string][]byte{}
 	}
+	if len(placement.Partitions)+len(placement.Dropped) > 0 {
+		s.drop(placement.Dropped)
+		s.sortPartitions()
+	}
+	return nil
+}
+
+func (s *State) drop(topics []format.TopicID) {
+	dropped := map[format.TopicID]bool{}
+	for _, topic := range topics {
+		dropped[topic] = true
+	}
 	for name, p := range s.partitions {
-		if slices.Contains(placement.Dropped, name.Topic) {
+		if dropped[name.Topic] {
 			s.dropRuns(s.edit(name), p.End)
 			s.history.Drop(name)
 			delete(s.partitions, name)
 		}
 	}
 	for name := range s.departed {
-		if slices.Contains(placement.Dropped, name.Topic) {
+		if dropped[name.Topic] {
 			s.history.Drop(name)
 			delete(s.departed, name)
 		}
 	}
-	s.sortPartitions()
-	return nil
 }
 
+// sortPartitions follows any change of which partitions the lane has.
 func (s *State) sortPartitions() {
 	s.order = format.SortedPartitions(s.partitions)
+	s.held, s.producerEntries = make([]*Partition, len(s.order)), 0
+	for i, name := range s.order {
+		s.held[i] = s.partitions[name]
+		s.producerEntries += s.held[i].Producers.Len()
+	}
 }
 
 // Seconds is a reading of a lane's clock, as producers' entries have it.

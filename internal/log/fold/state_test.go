@@ -56,6 +56,13 @@ func TestNoSegmentChangesWhatAStateHasShared(t *testing.T) {
 		if !bytes.Equal(second.Lend(), whole.Bare().Lend()) {
 			t.Errorf("%s folds to two different states", name)
 		}
+		entries := 0
+		for _, p := range whole.AllHeld() {
+			entries += p.Producers.Len()
+		}
+		if whole.ProducerEntries() != entries {
+			t.Errorf("after %s it counts %d producers of %d", name, whole.ProducerEntries(), entries)
+		}
 	}
 }
 

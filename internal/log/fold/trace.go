@@ -45,6 +45,9 @@ type Trail struct {
 
 // Trail takes the last of the lane's releases that has been loaded, if any has.
 func (s *State) Trail(p format.Partition, unpacked Unpacked, release Release) Trail {
+	if s.Trash.Has(p.Topic) {
+		return Trail{moves: s.moves} // or a release that it has adopted would pass for the partition's latest state
+	}
 	t := Trail{held: s.partitions[p] != nil, release: release.At, moves: s.moves}
 	t.to, t.departed = s.departed[p]
 	if moved, released := release.partitions[p]; t.held {

@@ -13,7 +13,7 @@ func (s *State) History() *archive.History { return &s.history }
 // OldestUnpacked is the first slot whose body may be the only copy of some event.
 func (s *State) OldestUnpacked() format.Position {
 	oldest := s.Next
-	for _, p := range s.partitions {
+	for _, p := range s.held {
 		if len(p.Runs) > 0 && p.Runs[0].Segment.Before(oldest) {
 			oldest = p.Runs[0].Segment
 		}
@@ -104,7 +104,7 @@ func (s *State) applySpills(notices []format.SpillNotice) {
 	for _, notice := range notices {
 		if p := s.edit(notice.Partition); p != nil && s.LeaderEpochOf(p) == notice.LeaderEpoch {
 			p.Spills = p.Spills.With(notice)
-			p.Producers.DropSpilled(p.Spills)
+			s.changeProducers(p, func() { p.Producers.DropSpilled(p.Spills) })
 		}
 	}
 }

@@ -55,7 +55,8 @@ func (o *Owner) Append(a *Append) {
 // cursorFor refuses the append, and returns nil, unless its partition takes it here.
 func (o *Owner) cursorFor(a *Append) *cursor {
 	c := o.cursor(a.Partition)
-	if c == nil || a.Forwarded && a.LeaderEpoch < o.heldSince(a.Partition) {
+	// A partition in the trash still takes markers, so that its transactions end as they do elsewhere.
+	if c == nil || o.trash.Has(a.Partition.Topic) || a.Forwarded && a.LeaderEpoch < o.heldSince(a.Partition) {
 		o.turnAway(a, ErrNotOwner)
 		return nil
 	}
@@ -83,7 +84,12 @@ func (o *Owner) take(c *cursor, a *Append) {
 	if a.Batch.Idempotent() && !o.admit(c, a) {
 		return
 	}
-	if a.Batch.LogAppendTime() {
+	if a.Batch.Positioned() {
+		if a.Batch.BaseOffset() != c.end {
+			o.Answer(a.outcome(ErrMisplaced))
+			return
+		}
+	} else if a.Batch.LogAppendTime() {
 		c.appendTime = max(c.appendTime, a.ClockMillis)
 		a.AppendTime = c.appendTime
 	}
@@ -97,7 +103,9 @@ func (o *Owner) take(c *cursor, a *Append) {
 // draftBatch gives a batch the partition's next offsets. The draft has room for it.
 func (o *Owner) draftBatch(c *cursor, a *Append) {
 	a.Offset = c.end
-	c.end += int64(a.Batch.Count())
+	if c.end += int64(a.Batch.Count()); a.Batch.Positioned() {
+		c.end = a.Batch.NextOffset() // it may have gaps
+	}
 	if len(c.drafted) == 0 {
 		o.draft.cursors = append(o.draft.cursors, c)
 	}
@@ -262,7 +270,7 @@ func (o *Owner) knowsSpilled(c *cursor, a *Append, spill format.SpillRef) bool {
 	case r.Err != nil:
 		o.Answer(a.doubtful(ErrUnrecalled))
 	case r.Lost && r.Finding != producers.NoBatch:
-		o.answerFromLog(c, a, r.Finding, r.Offset)
+		o.answerFromLog(c, a, nil, r.Finding, r.Offset)
 	default:
 		return true
 	}
@@ -292,7 +300,7 @@ func (o *Owner) answerRetry(c *cursor, a *Append, original int64) {
 func (o *Owner) placeOldRetry(c *cursor, a *Append, last *format.Producer, spill format.SpillRef) {
 	name := producers.NameOf(a.Batch, a.Digest)
 	if finding, offset := c.findingOf(name); finding != producers.NotSearched {
-		o.answerFromLog(c, a, finding, offset)
+		o.answerFromLog(c, a, last, finding, offset)
 		return
 	}
 	if last.Offset >= c.committed.End {
@@ -313,21 +321,27 @@ func (o *Owner) placeOldRetry(c *cursor, a *Append, last *format.Producer, spill
 	case r.Err != nil:
 		o.Answer(a.doubtful(ErrUnrecalled))
 	default:
-		o.answerFromLog(c, a, r.Finding, r.Offset)
+		o.answerFromLog(c, a, last, r.Finding, r.Offset)
 	}
 }
 
 // answerFromLog answers a batch that is not its producer's next, by what a search has found.
-func (o *Owner) answerFromLog(c *cursor, a *Append, finding producers.Finding, offset int64) {
+func (o *Owner) answerFromLog(c *cursor, a *Append, last *format.Producer, finding producers.Finding, offset int64) {
 	switch {
 	case finding == producers.Original:
 		o.answerRetry(c, a, offset)
-	case finding != producers.OtherBatch && o.firstAsSent(c) > 0 && a.RetriesLate && a.TransactionalID == "":
+	case finding != producers.OtherBatch && a.TransactionalID == "" && o.mayRetryDeleted(c, a, last):
 		o.refuseForGood(a, ErrDuplicate)
 	default:
 		o.noteReuse(a)
 		o.refuseForGood(a, ErrOutOfOrder)
 	}
+}
+
+// mayRetryDeleted reports whether a batch that the log lacks could be a retry all the same. An entry of format 1 has no digest to tell by.
+func (o *Owner) mayRetryDeleted(c *cursor, a *Append, last *format.Producer) bool {
+	verdict, original := producers.Judge(last, producers.SequenceOf(a.Batch, a.Digest, 0))
+	return verdict == producers.Unproven && original < o.firstAsSent(c) || a.RetriesLate && o.firstAsSent(c) > 0
 }
 
 // firstAsSent is the first offset from which the partition still has its producers' batches.

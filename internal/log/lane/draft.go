@@ -26,7 +26,7 @@ func (d *draft) changesLane() bool {
 }
 
 // cut empties the draft into a segment. It copies the clients' batches into a body, the only time that their bytes are copied.
-func (d *draft) cut(segment *format.Segment, raisesAhead int32) []byte {
+func (d *draft) cut(segment *format.Segment, raisesAhead int32, merging func(format.TopicID) batch.Merging) []byte {
 	segment.Runs, segment.Recalled, segment.ShardRecords, segment.Placement = make([]format.Run, 0, len(d.cursors)), d.recalled, d.groups, d.placement
 	if d.upkeep != nil {
 		segment.Upkeep = *d.upkeep
@@ -40,7 +40,12 @@ func (d *draft) cut(segment *format.Segment, raisesAhead int32) []byte {
 		for _, a := range c.drafted {
 			body = append(body, a.Batch...)
 			stored := batch.Batch(body[len(body)-len(a.Batch):])
-			if stored.Place(a.Offset, leaderEpoch); stored.LogAppendTime() {
+			if stored.Place(a.Offset, leaderEpoch); stored.Positioned() {
+				stored.Settle()
+			} else if stored.LogAppendTime() {
+				if merging(run.Partition.Topic) != (batch.Merging{}) { // a merged batch has one time, so the run has its last batch's
+					a.AppendTime = c.appendTime
+				}
 				stored.SetMaxTimestamp(a.AppendTime)
 			}
 			run.MaxTimestamp = max(run.MaxTimestamp, stored.MaxTimestamp())

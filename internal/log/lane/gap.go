@@ -24,7 +24,7 @@ func MarkerAt(offset int64) batch.Batch {
 
 // JudgeRange tells the read of its partition's offsets, and refuses it if it is outside them.
 func (r *Read) JudgeRange(p *format.PartitionState) {
-	if r.SetRange(p); r.Offset < p.ReadableFrom(r.Committed) || r.Offset > p.End {
+	if r.SetRange(p); r.Offset < p.ReadableFrom() || r.Offset > p.End {
 		r.Err = ErrOutOfRange
 	}
 }

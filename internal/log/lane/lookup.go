@@ -65,7 +65,7 @@ func (find Finder) LookUp(ctx context.Context, stored Stored, lookups []*Lookup)
 		case q.Question == Earliest:
 			q.Offset, q.Epoch = p.Start, epochAt(&p.PartitionState, p.LeaderEpoch, p.Start)
 		case q.Question == Readable:
-			q.Offset, q.Epoch = p.ReadableFrom(q.Committed), epochAt(&p.PartitionState, p.LeaderEpoch, p.Start)
+			q.Offset, q.Epoch = p.ReadableFrom(), epochAt(&p.PartitionState, p.LeaderEpoch, p.Start)
 		case q.Question == Latest && q.Committed:
 			q.Offset, q.Epoch = p.Stable(), p.LeaderEpoch
 		case q.Question == Latest:

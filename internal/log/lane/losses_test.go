@@ -52,6 +52,32 @@ func TestTheKeyOfALostSegmentStaysFreeForItsCopy(t *testing.T) {
 	}
 }
 
+func TestAStandbySealsNothingIfASegmentThatItsReplicaHasSeenIsLost(t *testing.T) {
+	for _, readsAhead := range []bool{false, true} {
+		for lost := range format.Slot(3) {
+			s := newStage(t)
+			owner, standby := s.found(), fold.NewFollower(s, 0)
+			s.must(standby.Offer(owner.heads[0]))
+			_, err := standby.CatchUp(t.Context())
+			s.must(err)
+			key := format.SlotKey(0, format.Position{Slot: standby.State().Next.Slot + lost})
+			for sequence := range int32(3) {
+				owner.event(sequence)
+				owner.land(owner.tick())
+			}
+			s.must(store.Do(t.Context(), s, store.Request{Op: store.Delete, Key: key, Keys: []string{key}}).Err)
+			if readsAhead {
+				standby.ReadInFlight(t.Context())
+			}
+			left := len(s.objects())
+			standby.Witness(owner.Drafting())
+			if s.wantNoTakeover(standby); len(s.objects()) != left {
+				t.Errorf("it wrote to the store after the loss of %s", key)
+			}
+		}
+	}
+}
+
 const epochsLaid, eventsPerEpoch = 3, 3
 
 // layEpochs leaves a lane whose last owner has crashed. It returns the keys of its chain, in order.

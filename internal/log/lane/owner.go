@@ -8,12 +8,14 @@ import (
 	"slices"
 	"time"
 
+	"driftlog/internal/batch"
 	"driftlog/internal/format"
 	"driftlog/internal/log/chain"
 	"driftlog/internal/log/fold"
 	"driftlog/internal/log/order"
 	"driftlog/internal/log/part"
 	"driftlog/internal/log/producers"
+	"driftlog/internal/timing"
 )
 
 // Limits are an owner's bounds and intervals.
@@ -23,6 +25,8 @@ type Limits struct {
 	Spills producers.SpillLimits
 	// RouteBytes is for the clients without idempotence that have lately appended. Up to four times as much may be taken.
 	RouteBytes int
+	// Link sets the sizes that stand for a time on the network.
+	Link timing.Link
 }
 
 // DefaultLimits keep a node's flushes under 44 a second, which leaves room for its other
@@ -54,6 +58,8 @@ const Never = chain.Never
 type Owner struct {
 	// Date says what is known of the store's clock. It may be nil.
 	Date func() format.Date
+	// Merging says how a topic's small batches are stored. It may be nil, or out of date.
+	Merging func(format.TopicID) batch.Merging
 
 	*chain.Owner
 	Log
@@ -96,8 +102,9 @@ type Owner struct {
 
 // gates are what takes no more changes, although the committed state still has it.
 type gates struct {
-	// catalogSlots and dropped run ahead of the state, by the placements not yet committed.
+	// catalogSlots, trash and dropped run ahead of the state, by the placements not yet committed.
 	catalogSlots int64
+	trash        format.Trash
 	dropped      map[format.TopicID]bool
 	// frozen and frozenShards are about to be released.
 	frozen       map[format.Partition]bool
@@ -141,7 +148,7 @@ func NewOwner(state *fold.State, limits Limits, now time.Duration) *Owner {
 	o := &Owner{
 		Log: *NewLog(state), limits: limits, cutAt: math.MaxInt64, cursors: map[format.Partition]*cursor{}, now: now, arrivedAt: now,
 		uncommitted: map[producerOf]uncommitted{},
-		gates:       gates{catalogSlots: state.CatalogSlots, dropped: map[format.TopicID]bool{}},
+		gates:       gates{catalogSlots: state.CatalogSlots, trash: state.Trash, dropped: map[format.TopicID]bool{}},
 		backlog:     backlog{recalling: map[producerOf]*recalling{}},
 	}
 	o.clients = order.NewClients(orderedLane{o})
@@ -221,7 +228,7 @@ func (c content) Empty() bool                        { return c.o.state.Empty() 
 
 func (c content) Cut(segment *format.Segment) []byte {
 	headBytes := c.o.draft.headBytes
-	body := c.o.draft.cut(segment, c.o.raises.uncommitted)
+	body := c.o.draft.cut(segment, c.o.raises.uncommitted, c.o.mergingOf)
 	segment.Needs = c.o.needsOf(segment, headBytes)
 	c.o.cutBytes += int64(len(body))
 	if c.o.Date != nil && len(segment.Runs) > 0 {
@@ -235,7 +242,7 @@ func (c content) Cut(segment *format.Segment) []byte {
 
 func (c content) Commit(segment *format.Segment, head, body []byte) {
 	o := c.o
-	o.cutBytes, o.committedAt = o.cutBytes-int64(len(body)), o.now
+	o.cutBytes, o.committedAt = o.cutBytes-receivedBytes(segment), o.now
 	if segment.Upkeep.Raise {
 		o.noteRaise()
 	}

@@ -17,6 +17,7 @@ import (
 //
 //   - A batch is acknowledged only once it is committed, and its part is enlisted and open. So is a retry.
 //   - A part has one producer epoch. Batches of a later one wait until it closes.
+//   - So do all batches once its producer has asked to commit under KIP-890.
 //   - An inherited part takes no batch until it is enlisted again. An earlier owner may have heard its outcome.
 //   - Before KIP-890, only its connection tells a batch of an aborted transaction from one of the next.
 
@@ -59,7 +60,9 @@ type openPart struct {
 	format.OpenPart
 	partition format.Partition
 	inherited bool
+	needsAdd  bool
 	enlisted  bool
+	ending    bool
 	closed    bool
 	// unacked are in the part, and wait for it to be enlisted. held wait to be judged.
 	unacked, held []waitingBatch
@@ -102,7 +105,7 @@ func (o *Owner) mayJoin(c *cursor, a *Append) bool {
 		o.Answer(a.outcome(ErrTooManyParts))
 	case a.OnlyFirst && p.has(a):
 		o.Answer(a.outcome(ErrNotFirst))
-	case p != nil && (!p.has(a) || p.inherited && !p.enlisted):
+	case p != nil && (!p.has(a) || p.ending || p.inherited && !p.enlisted):
 		if a.Batch.ProducerEpoch() < p.Epoch {
 			o.refuseForGood(a, ErrOldProducerEpoch)
 			break
@@ -125,7 +128,7 @@ func (o *Owner) join(c *cursor, a *Append) {
 		// Not a leader epoch that a raise has yet to commit: a successor could have the same.
 		opened := format.OpenPart{LeaderEpoch: o.heldSince(a.Partition), First: a.Offset, Producer: a.Batch.ProducerID(), Epoch: a.Batch.ProducerEpoch(), ID: a.TransactionalID}
 		c.opened, o.draft.headBytes = append(c.opened, opened), o.draft.headBytes+a.partHeadBytes()
-		p = o.openPart(a.Partition, opened)
+		p = o.openPart(&openPart{OpenPart: opened, partition: a.Partition, needsAdd: !a.RaisesEpochs})
 	}
 	o.ackInPart(p, waitingBatch{Append: a, since: o.now, slot: o.Drafting().Slot})
 }
@@ -153,8 +156,8 @@ func (o *Owner) ackInPart(p *openPart, b waitingBatch) {
 }
 
 // openPart begins to keep a part, and asks for it to be enlisted.
-func (o *Owner) openPart(partition format.Partition, opened format.OpenPart) *openPart {
-	ps, p := &o.parts, &openPart{OpenPart: opened, partition: partition}
+func (o *Owner) openPart(p *openPart) *openPart {
+	ps, partition := &o.parts, p.partition
 	if ps.open == nil {
 		ps.open, ps.counts = map[producerOf]*openPart{}, map[format.Partition]int{}
 	}
@@ -167,7 +170,7 @@ func (o *Owner) openPart(partition format.Partition, opened format.OpenPart) *op
 
 func (o *Owner) enlist(p *openPart) {
 	producer := part.Producer{TransactionalID: p.ID, ID: p.Producer, Epoch: p.Epoch}
-	o.say(part.Message{Kind: part.Enlist, Producer: producer, Part: p.name(), Term: o.term(p.partition)})
+	o.say(part.Message{Kind: part.Enlist, Producer: producer, Part: p.name(), Term: o.term(p.partition), NeedsAdd: p.needsAdd})
 	o.tend(p)
 }
 
@@ -175,7 +178,7 @@ func (o *Owner) enlist(p *openPart) {
 func (o *Owner) inheritParts(partition format.Partition) {
 	if state := o.state.Partition(partition); state != nil && o.parts.counts[partition] == 0 {
 		for _, opened := range state.Parts.Open {
-			o.openPart(partition, opened).inherited = true
+			o.openPart(&openPart{OpenPart: opened, partition: partition}).inherited = true
 		}
 	}
 }

@@ -8,7 +8,7 @@ import (
 )
 
 // A part that its shard refuses stays in the log, where read_uncommitted sees it. So before a batch opens one, the shard is asked
-// whether it expects that, which takes no write. If no answer comes, the part opens all the same: earlier builds give none.
+// whether it expects that, which takes no write. If no answer comes, the part opens all the same, and its enlistment decides.
 
 // An inquiry is such a question, with the batch that it is about and those of its producer that have come since.
 type inquiry struct {
@@ -33,6 +33,7 @@ func (o *Owner) inquire(a *Append) bool {
 	ps.lastInquiry++
 	q := &inquiry{waiting: []*Append{a}, due: o.now + part.Retry, asked: part.Message{
 		Kind: part.Inquire, Producer: a.transactor(), Part: part.Name{Place: part.Place{Partition: a.Partition}}, Term: o.term(a.Partition), Nonce: ps.lastInquiry,
+		NeedsAdd: !a.RaisesEpochs,
 	}}
 	ps.inquiries[a.producer()], ps.inquiriesDue = q, append(ps.inquiriesDue, q)
 	o.say(q.asked)
@@ -47,9 +48,12 @@ func (o *Owner) hearOfInquiry(m part.Message) {
 	}
 	var rest []*Append
 	for i, a := range o.endInquiry(q) {
-		if m.Kind == part.Unexpected && (i == 0 || m.Fenced && a.transactor() == m.Producer) {
+		switch {
+		case m.Kind == part.Unadded && i == 0:
+			o.Answer(a.outcome(ErrNotAdded))
+		case m.Kind == part.Unexpected && (i == 0 || m.Fenced && a.transactor() == m.Producer):
 			o.Answer(a.outcome(ErrPartClosed))
-		} else {
+		default:
 			a.inquired, rest = i == 0, append(rest, a)
 		}
 	}

@@ -20,11 +20,15 @@ func (o *Owner) Hear(m part.Message) {
 	p := o.parts.open[producer]
 	named := p != nil && p.name() == m.Part
 	switch m.Kind {
-	case part.Expected, part.Unexpected:
+	case part.Expected, part.Unexpected, part.Unadded:
 		o.hearOfInquiry(m)
 	case part.Enlisted:
 		if named && m.Term == term && !p.enlisted {
 			o.enlisted(p)
+		}
+	case part.Ending:
+		if named {
+			p.ending = true
 		}
 	case part.Commit, part.Abort:
 		if refusal := ErrPartClosed; named {

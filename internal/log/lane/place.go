@@ -17,7 +17,7 @@ type Catalog interface {
 }
 
 // Untaken is what the catalog's slots that the lane has not taken yet mean for it. The catalog
-// keeps no list of deleted topics, so the lane asks about each one that it has.
+// keeps no list of purged topics, so the lane asks about each one that it has.
 func (o *Owner) Untaken(catalog Catalog) format.Placement {
 	p := catalog.Placement(o.state.Lane, o.catalogSlots)
 	for _, topic := range o.topics() {
@@ -68,12 +68,12 @@ func (o *Owner) Place(p format.Placement) {
 	if err := o.makeRoom(headBytes, 0); err != nil {
 		panic(fmt.Sprintf("lane %d: the catalog has more partitions than a placement can name: %v", o.state.Lane, err))
 	}
-	o.catalogSlots, o.draft.headBytes = p.CatalogSlots, o.draft.headBytes+headBytes
+	o.catalogSlots, o.trash, o.draft.headBytes = p.CatalogSlots, p.Trash, o.draft.headBytes+headBytes
 	for _, topic := range p.Dropped {
 		o.dropped[topic] = true
 	}
 	draft := &o.draft.placement
-	draft.CatalogSlots, draft.Version = p.CatalogSlots, p.Version
+	draft.CatalogSlots, draft.Version, draft.Trash = p.CatalogSlots, p.Version, p.Trash
 	for _, partition := range p.Partitions {
 		draft.Add(partition, p.FirstEpochs[partition.Topic])
 	}

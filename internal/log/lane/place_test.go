@@ -54,3 +54,30 @@ func TestADeletedTopicIsDroppedHoweverFarItHasComeOrGone(t *testing.T) {
 		})
 	}
 }
+
+func TestWhoeverHasALanesStateServesNothingOfATopicInTheTrash(t *testing.T) {
+	s := newStage(t)
+	a := s.found()
+	a.commit(0)
+	wantClosed := func(a *actor) {
+		t.Helper()
+		s.wantError(a.event(1), ErrNotOwner)
+		_, owners := a.Sight(payments, AnyLeaderEpoch)
+		_, replicas := NewLog(a.State().Bare()).Sight(payments, AnyLeaderEpoch)
+		_, traced := fold.Trace(0, fold.NoOffset, func(format.LaneID) (fold.Trail, bool) {
+			return a.State().Trail(payments, a.State().Unpacked(), fold.Release{}), true
+		})
+		if owners != ErrNotOwner || replicas != ErrNotOwner || traced {
+			t.Errorf("an owner's reader gets %v, and a replica's %v; it is traced: %v", owners, replicas, traced)
+		}
+	}
+	a.Place(format.Placement{CatalogSlots: 2, Trash: format.Trash{payments.Topic}})
+	s.wantError(a.event(1), ErrNotOwner)
+	a.flush()
+	wantClosed(a)
+	a.checkpoint()
+	a = s.successor()
+	wantClosed(a)
+	a.Place(format.Placement{CatalogSlots: 3})
+	s.wantOffset(a.commit(1), 1)
+}

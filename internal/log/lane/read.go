@@ -42,7 +42,7 @@ func (l *Log) read(memory Memory, r *Read, recent *recentBodies, maxBytes int, a
 	if r.JudgeRange(p); r.Err != nil || r.Offset >= r.Limit() || r.crossesGap(maxBytes, atLeastOne) {
 		return
 	}
-	if r.Committed && len(p.Parts.Aborts) > 0 {
+	if r.Committed && p.Parts.HasAborts() {
 		defer r.addAborts(p.Parts)
 	}
 	runs := format.RunsFrom(p.Runs, r.Offset)
@@ -59,7 +59,7 @@ func ReadSighted(memory Memory, r *Read, p *fold.Sighting, maxBytes int, atLeast
 	if r.crossesGap(maxBytes, atLeastOne) {
 		return
 	}
-	if r.Committed && len(p.Parts.Aborts) > 0 {
+	if r.Committed && p.Parts.HasAborts() {
 		defer r.addAborts(p.Parts)
 	}
 	if runs := format.RunsFrom(p.Runs, r.Offset); (len(runs) == 0 || r.Offset < runs[0].Base) && r.Offset < p.Root.End() {
@@ -180,15 +180,9 @@ func (r *Read) take(data []byte, end int64, maxBytes int, atLeastOne bool) bool 
 	if end > r.Limit() {
 		data = batch.Before(data, r.Limit())
 	}
-	taken := batch.Within(data, maxBytes-r.Bytes)
-	if len(taken) == 0 && r.Bytes == 0 && atLeastOne {
-		taken = batch.First(data)
-	}
-	if len(taken) > 0 {
-		r.Batches = append(r.Batches, taken)
-		r.Bytes += len(taken)
-	}
-	return len(taken) == whole
+	pieces, bytes, all := batch.Take(r.Batches, data, maxBytes-r.Bytes, atLeastOne && r.Bytes == 0)
+	r.Batches, r.Bytes = pieces, r.Bytes+bytes
+	return all && len(data) == whole
 }
 
 // loadAhead returns the first run's error, if it has one.
@@ -213,7 +207,7 @@ func (l *Log) Sight(partition format.Partition, leaderEpoch int32) (fold.Sightin
 // no danger, since no log is ever cut. Refusing it only sends a client to a new owner, and a crew keeps its clients.
 func (l *Log) serve(partition format.Partition, leaderEpoch int32) (*format.PartitionState, error) {
 	p := l.state.Held(partition)
-	if p == nil || l.closed {
+	if p == nil || l.closed || l.state.Trash.Has(partition.Topic) {
 		return nil, ErrNotOwner
 	}
 	if leaderEpoch != AnyLeaderEpoch && leaderEpoch > l.state.LeaderEpochOf(p) {

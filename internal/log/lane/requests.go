@@ -2,6 +2,7 @@ package lane
 
 import (
 	"errors"
+	"sync/atomic"
 	"time"
 
 	"driftlog/internal/batch"
@@ -35,6 +36,8 @@ var (
 	ErrNotFirst = errors.New("this batch follows none that its connection has stored: send it again")
 	// ErrTooManyParts refuses a transaction's first batch until others have ended.
 	ErrTooManyParts = errors.New("the partition or its lane has too many open transactions")
+	// ErrMisplaced refuses a positioned batch that does not begin at its partition's end. Its importer asks where that is, and goes on from there.
+	ErrMisplaced = errors.New("the imported batch does not begin at the partition's end")
 	// ErrNoMoreOffsets refuses every batch once a partition has had 2⁶² events. One may be a retry.
 	ErrNoMoreOffsets = errors.New("the partition has used all its offsets")
 	// ErrNotServed means that the store keeps failing the request for what was to be read.
@@ -58,6 +61,8 @@ var (
 	ErrOldProducerEpoch = errors.New("producer epoch is out of date")
 	// ErrPartClosed refuses a batch whose transaction has ended, or was refused by its shard. Its producer must abort.
 	ErrPartClosed = errors.New("the batch's transaction is not open")
+	// ErrNotAdded refuses a batch of the protocol before KIP-890 whose producer has not added the partition to its transaction.
+	ErrNotAdded = errors.New("the partition has not been added to the transaction")
 	// ErrPlainInPart refuses a batch that would outlive the abort of its producer's open transaction.
 	ErrPlainInPart = errors.New("the producer has a transaction open in this partition, and the batch is not transactional")
 	// ErrNoRetry answers an [Append.OnlyRetry] that has no original.
@@ -97,8 +102,11 @@ type Append struct {
 	RetriesLate bool
 	// NoNewStart has the batch looked for just as far, since its client never begins again within an epoch. It changes no refusal, and is not for a transaction.
 	NoNewStart bool
-	// Reversible says that its client would reverse it with others that were refused, so a node that is leaving takes it to its owner for a while longer.
-	Reversible bool
+	// Lingers says that a refusal would reorder it or make it late, so a node that is leaving takes it to its owner for a while longer.
+	Lingers bool
+	// AwaitedOwner is nil unless a refusal would send its client nowhere better. Its node sets it if the batch has to wait for a lane
+	// with no owner, and then holds it for longer. A request's batches share one.
+	AwaitedOwner *atomic.Bool
 	// Forwarded says that another node has sent the batch, to the owner in LeaderEpoch. In a later one it is
 	// refused: that node has stopped waiting for it, and may have had later batches stored since.
 	Forwarded   bool
@@ -166,7 +174,7 @@ type Read struct {
 	Committed bool
 
 	// Batches is appended to, so that its array can be used again. Each element is one or
-	// more whole batches in shared memory that never changes.
+	// more whole batches as clients get them, in shared memory that never changes.
 	Batches [][]byte
 	Bytes   int
 	// Start and End are the partition's first offset and the one after its last.
@@ -178,7 +186,9 @@ type Read struct {
 	Loading bool
 	// Undecided is for a read that is Loading with an End of -1. Its replica is sound, and only the owner's undecided puts may have more.
 	Undecided bool
-	Err       error
+	// ByOwner says that the outcome is that of the lane's owner, so that no other lane's replica can change it.
+	ByOwner bool
+	Err     error
 	// Sent is as in [archive.Read].
 	Sent func()
 
@@ -191,6 +201,7 @@ type Read struct {
 // Reset forgets the outcome, but for batches that have been appended.
 func (r *Read) Reset() {
 	r.Bytes, r.Unstable, r.Aborts, r.Loading, r.Undecided, r.Err, r.root, r.parts = 0, 0, nil, false, false, nil, nil, nil
+	r.ByOwner = false
 }
 
 // Withhold takes back the outcome, batches and all, and leaves an error or none.

@@ -272,11 +272,7 @@ func TestARetryOfADeletedBatchOfFormat1IsNotStoredAgain(t *testing.T) {
 	s.must(owner.keep(cuts["trimmed"](1)))
 	owner.checkpoint()
 	owner = s.successor()
-	if retry := h.send(owner, 0, 0, "A"); retry.Err == ErrOutOfOrder {
-		known.Shows(t, "format-1-retry", "the batch was at offset 0")
-	} else {
-		s.wantOffset(retry, 0)
-	}
+	s.wantError(h.send(owner, 0, 0, "A"), ErrDuplicate)
 	s.wantError(h.send(owner, 1, 0, "A"), ErrResent)
 }
 

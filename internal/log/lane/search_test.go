@@ -52,7 +52,7 @@ func TestANewBatchIsRefusedIfAnOlderOneHasItsSequence(t *testing.T) {
 	s.wantError(owner.finish(owner.sendAs(Append{Batch: timed(1, header(7, 0, 1, 1)), Digest: otherEvents, RetriesLate: true})), ErrOutOfOrder)
 }
 
-// An append does not say which user has sent it, and nothing records who was given an id.
+// An append does not say which user has sent it. Only its node can refuse it, in a cluster that binds producer ids.
 func TestAnotherWriterCannotUseUpAProducersSequence(t *testing.T) {
 	s := newStage(t)
 	owner := s.found()

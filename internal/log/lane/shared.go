@@ -5,6 +5,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"driftlog/internal/admission"
 	"driftlog/internal/format"
 	"driftlog/internal/log/chain"
 	"driftlog/internal/log/fold"
@@ -238,6 +239,8 @@ func (b *bookmark) open() error {
 type loader struct{ shared *SharedLog }
 
 func (loader) Strip(segment *format.Segment) { fold.Strip(segment) }
+
+func (loader) Spare(ctx context.Context, bytes int64) chain.Room { return admission.Spare(ctx, bytes) }
 
 func (l loader) Load(ctx context.Context, client store.Client, lane format.LaneID, next format.Position) (chain.Fold, error) {
 	bare, err := fold.LoadBare(ctx, client, lane, next)

@@ -26,6 +26,7 @@ type narrowShell struct {
 	packRoom             int64
 	puts                 []narrowPut
 	longestPut           time.Duration
+	health               store.Health
 
 	connectionBytesPerSecond float64
 }
@@ -43,10 +44,11 @@ func (s *narrowShell) PackRoom() int64          { return s.packRoom }
 func (*narrowShell) Stepped(Effects)            {}
 func (*narrowShell) Overflowing() bool          { return false }
 func (*narrowShell) AwaitRoom()                 {}
+func (*narrowShell) Merge(*Merge, func())       {}
 func (*narrowShell) Recall(*producers.Recall)   {}
 func (*narrowShell) Deliver(e Effects)          { e.Conclude(func(chain.End) {}) }
 func (*narrowShell) Billed() int64              { return 0 }
-func (*narrowShell) Health() store.Health       { return store.Health{Latency: 100 * time.Millisecond} }
+func (s *narrowShell) Health() store.Health     { return s.health }
 
 func (s *narrowShell) Send(r store.Request, decided func(store.Result)) {
 	s.linkFree = max(s.linkFree, s.now) + time.Duration(store.BodyBytes(r.Body))*time.Millisecond/linkBytesPerMilli
@@ -69,7 +71,7 @@ type flood struct {
 
 func newFlood(t *testing.T) *flood {
 	const batchBytes = 10 * linkBytesPerMilli
-	owner, shell := newStage(t).found(), &narrowShell{packRoom: math.MaxInt64, timer: Never}
+	owner, shell := newStage(t).found(), &narrowShell{packRoom: math.MaxInt64, timer: Never, health: store.Health{Latency: 100 * time.Millisecond}}
 	f := &flood{narrowShell: shell, batch: append(header(-1, -1, -1, 1), make([]byte, batchBytes-batch.HeaderBytes)...)}
 	binary.BigEndian.PutUint32(f.batch[8:], batchBytes-12)
 	shell.now, f.Stepper = owner.now, NewStepper(owner.Owner, shell, budget.New(DefaultLimits.FlushInterval, store.TwinsNone, shell), time.Time{})
@@ -239,7 +241,11 @@ func TestAnOwnerThatRefusesAnswersEveryAppendAndKeepsItsLane(t *testing.T) {
 
 func TestInAHurryACommitLeavesAtOnceAndAppendsFlushHalfAsOften(t *testing.T) {
 	f, interval := newFlood(t), DefaultLimits.FlushInterval
-	f.budget = budget.New(interval, store.TwinsAuto, f.narrowShell)
+	var puts store.PutMeter
+	for ms := range 128 {
+		puts.Answered(time.Duration(30+ms) * time.Millisecond)
+	}
+	f.health.Puts, f.budget = puts.Profile(), budget.New(interval, store.TwinsAuto, f.narrowShell)
 	f.budget.Hurry(time.Time{}.Add(time.Hour))
 	putsAfter := func(wait time.Duration, event func()) int {
 		before := len(f.puts)
@@ -258,6 +264,28 @@ func TestInAHurryACommitLeavesAtOnceAndAppendsFlushHalfAsOften(t *testing.T) {
 	got := []int{putsAfter(time.Second, commit), putsAfter(interval, produce), putsAfter(interval, f.Wake), putsAfter(time.Millisecond, commit)}
 	if want := []int{1, 0, 1, 1}; !slices.Equal(got, want) {
 		t.Errorf("a commit, an append, a wait and a commit made %v puts, want %v", got, want)
+	}
+}
+
+func TestWhileMostFlushesAreRefusedAppendsWaitForTheOldestSlot(t *testing.T) {
+	f := newFlood(t)
+	f.health = store.Health{Latency: 100 * time.Millisecond, Throttling: true, Rationed: true, Refused: 0.6}
+	for range 10 {
+		b := &sent{}
+		b.Append = Append{Partition: payments, Batch: f.batch, Waiter: b}
+		f.now, f.sent = f.now+200*time.Millisecond, append(f.sent, b)
+		f.Append([]*Append{&b.Append})
+		f.Wake()
+	}
+	if len(f.puts) != 1 {
+		t.Fatalf("%d slots are in flight", len(f.puts))
+	}
+	for range 2 {
+		f.advance()
+		f.now += time.Second
+	}
+	if end := f.owner.state.Held(payments).End; end != int64(len(f.sent)) {
+		t.Errorf("one more flush has brought the end to %d, of %d", end, len(f.sent))
 	}
 }
 

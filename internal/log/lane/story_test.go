@@ -104,7 +104,9 @@ type actor struct {
 
 func (a *actor) collect() {
 	effects := a.Effects()
-	a.requests = append(a.requests, effects.Requests...)
+	for _, r := range effects.Requests {
+		a.requests = append(a.requests, a.merged(r))
+	}
 	a.recalls = append(a.recalls, effects.Recalls...)
 	for _, c := range effects.Commits {
 		if a.heads = append(a.heads, c.Head); a.bodies != nil {

@@ -41,7 +41,7 @@ func (l *Lane) clean() outcome {
 			}
 		},
 		InTurnToPack: func(put func(context.Context)) {
-			l.inTurnToPack(func() { put(driver.NewDrip(minPackBytesPerSecond, l.awaitsPacks).Over(l.ctx)) })
+			l.inTurnToPack(func() { put(driver.NewDrip(l.leastPackRate(), l.awaitsPacks).Over(l.ctx)) })
 		},
 		Done: func(w archive.Work) {
 			metrics.passes.Add(float64(w.Passes))

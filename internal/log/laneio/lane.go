@@ -10,6 +10,8 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"driftlog/internal/admission"
+	"driftlog/internal/batch"
 	"driftlog/internal/format"
 	"driftlog/internal/log/archive"
 	"driftlog/internal/log/budget"
@@ -35,12 +37,16 @@ type Config struct {
 	Budget   *budget.Budget
 	Logger   *slog.Logger
 	Recaller *Recaller
+	// Merging is as in [lane.Owner].
+	Merging func(format.TopicID) batch.Merging
 	// Cleaner may be nil, and then nothing is compacted.
 	Cleaner *Cleaner
 	// RootBytes is as in [chores.Host].
 	RootBytes func() int64
 	// NodeFailedWithin reports whether some node has died, frozen or been cut off so lately. It may be nil.
 	NodeFailedWithin func(time.Duration) bool
+	// Loads is charged while a chore decodes a checkpoint. It may be nil.
+	Loads *admission.Account
 	// Send takes messages to the shards of transactions. It must not block, and may be nil.
 	Send func([]part.Message)
 	// NotifyShards tells the owners of some shards, a bit for each, of this node's Progress. It must not block. Both may be nil.
@@ -99,11 +105,11 @@ type Lane struct {
 func New(config Config, state *fold.State, observer Observer) *Lane {
 	l := &Lane{ID: state.Lane, Epoch: state.Next.Epoch, config: config, observer: observer, began: time.Now()}
 	l.config.Logger = config.Logger.With("lane", l.ID, "epoch", l.Epoch)
-	l.ctx, l.cancel = context.WithCancel(context.Background())
+	l.ctx, l.cancel = context.WithCancel(admission.WithAccount(context.Background(), config.Loads))
 	l.due, l.packing = newAlarms(), make(chan struct{}, 1)
 	l.owner = lane.NewOwner(state, config.Limits, 0)
 	l.owner.Others = config.Progress
-	l.owner.Date = l.date
+	l.owner.Date, l.owner.Merging = l.date, config.Merging
 	l.stepper = lane.NewStepper(l.owner, shell{l}, config.Budget, l.began)
 	l.signs.follow(l.owner)
 	l.tenure.begin()
@@ -158,13 +164,18 @@ func (l *Lane) Confirm(shard format.Shard, done func(error)) {
 
 // Send is [chores.Chores.Release], in its turn. It calls starting just before the cargo is frozen.
 func (l *Lane) Send(to format.LaneID, cargo fold.Cargo, starting func()) (rest fold.Cargo, err error) {
+	overrun := l.config.Budget.Pressed()
 	l.movesWaiting.Add(1)
 	l.inTurnToPack(func() {
 		l.movesWaiting.Add(-1)
 		if err = l.packInherited(); err != nil {
 			return
 		}
-		if err = l.chores.PackAhead(l.ctx, cargo, chores.MovePackBytes); err == nil {
+		// A lane that is overrun fills as fast as it packs, so packing ahead would only put off its relief.
+		if !overrun && !l.signs.holdsBack.Load() {
+			err = l.chores.PackAhead(l.ctx, cargo, chores.MovePackBytes)
+		}
+		if err == nil {
 			starting()
 			rest, err = l.chores.Release(l.ctx, to, cargo)
 		}
@@ -292,14 +303,15 @@ func (l *Lane) keepInTail(effects lane.Effects) {
 
 // deliver acknowledges before it wakes readers, who would compete for the same cores.
 func (l *Lane) deliver(effects lane.Effects) {
-	readable := false
+	moved := effects.End != nil
 	for _, c := range effects.Commits {
 		l.noteProgress(c.Segment)
+		l.config.Metrics.countSavings(c.Segment.Runs)
 		l.observer.Committed(l, c)
 		for _, at := range c.Segment.Upkeep.SetAside {
 			l.config.Logger.Error("a segment cannot be read, and is set aside: run driftlog verify, and restore it if it is lost", "key", format.SlotKey(l.ID, at))
 		}
-		readable = readable || len(c.Segment.Runs) > 0 || c.Holdings != nil
+		moved = moved || c.Holdings != nil
 	}
 	if len(effects.Messages) > 0 && l.config.Send != nil {
 		l.config.Send(effects.Messages)
@@ -307,9 +319,15 @@ func (l *Lane) deliver(effects lane.Effects) {
 	effects.Conclude(func(end chain.End) {
 		l.cancel()
 		l.observer.Ended(l, end)
+		moved = true
 	})
-	if readable || effects.End != nil {
-		l.config.Tail.Changed.Raise()
+	if moved {
+		l.config.Tail.WakeAll()
+	}
+	for _, c := range effects.Commits {
+		if len(c.Segment.Runs) > 0 {
+			l.config.Tail.Wake(c.Segment.Runs)
+		}
 	}
 }
 

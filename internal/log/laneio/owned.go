@@ -55,6 +55,14 @@ func (o *Owned) ProducerEntries() (entries int) {
 	return entries
 }
 
+// MemoryBytes is about what their states take.
+func (o *Owned) MemoryBytes() (bytes int64) {
+	for _, l := range o.All() {
+		l.Inspect(func(s *fold.State) { bytes += s.MemoryBytes() })
+	}
+	return bytes
+}
+
 // LimitProducers lets a lane have what the others leave, and no less than an equal share. It returns how many entries they all have.
 func (o *Owned) LimitProducers(room int) (total int) {
 	entries := map[*Lane]int{}

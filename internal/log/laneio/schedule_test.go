@@ -14,6 +14,7 @@ import (
 	"driftlog/internal/format"
 	"driftlog/internal/log/archive"
 	"driftlog/internal/log/chores"
+	"driftlog/internal/log/fold"
 	"driftlog/internal/log/lane"
 	"driftlog/internal/store"
 	"driftlog/internal/store/driver"
@@ -192,4 +193,31 @@ func TestAppendsAreRefusedWhileSpillsFailThoughPackingIsGettingPastALostSegment(
 			t.Error("the append has no answer")
 		}
 	})
+}
+
+func TestAnHeirWithRoomLeavesALargeInheritanceUntilItsBacklogIsOver(t *testing.T) {
+	for _, c := range []struct {
+		mebibytes int32
+		tailBytes int64
+		waits     bool
+	}{{65, 1 << 30, true}, {65, 300 << 20, false}, {4, 1 << 30, false}} {
+		synctest.Test(t, func(t *testing.T) {
+			l := heirOf(t, c.mebibytes, c.tailBytes)
+			defer l.Abandon()
+			l.config.Tail.Begin(l.ID, l.Epoch, l.owner.State().OldestUnpacked())
+			l.stepper.Start() // and start no chores
+			leavesSome := func() (some bool) {
+				for pack := l.packer(); pack().wait == 0; {
+				}
+				l.Inspect(func(s *fold.State) { some = s.UnpackedBytes() > 0 })
+				return some
+			}
+			if waits := leavesSome(); waits != c.waits {
+				t.Errorf("%+v: it waits: %v", c, waits)
+			}
+			if time.Sleep(heirsRespite); leavesSome() {
+				t.Errorf("%+v: it still waits after %v", c, heirsRespite)
+			}
+		})
+	}
 }

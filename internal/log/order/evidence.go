@@ -31,6 +31,7 @@ type evidence struct {
 	// count is the correlation id of the last batch that was taken, if counted says that the client is numbered so.
 	count   int64
 	counted bool
+	lead    lead
 }
 
 // A horizon bounds some batches that were taken: all came before a fence, and none with a first timestamp after last.
@@ -46,8 +47,10 @@ func (h *horizon) absorb(other horizon) {
 // A trail is the batches that were taken through one node. It last began, after a lull, at beganAt and with the timestamp since.
 type trail struct {
 	horizon
-	node  format.NodeID
-	since int64
+	// via and connection are as in the [Sender] of its last batch, whose connection was made no earlier than connectedAt.
+	node, via               format.NodeID
+	connection, connectedAt time.Duration
+	since                   int64
 	// None reached its node after arrivedAt, or was older than greatestAge by its timestamp when it came to the owner.
 	beganAt, arrivedAt, greatestAge time.Duration
 }
@@ -56,7 +59,8 @@ type trail struct {
 func (cs *Clients) trailOf(b heldBatch) trail {
 	timestamp, began := b.FirstTimestamp, cs.Began
 	return trail{
-		horizon: horizon{FenceAfter(b.since), timestamp}, node: b.Sender.Node, since: timestamp,
+		horizon: horizon{FenceAfter(b.since), timestamp}, node: b.Sender.Node, via: b.Sender.Via, since: timestamp,
+		connection: b.Sender.Connection, connectedAt: b.Sender.Connected.Sub(began),
 		beganAt: b.since, arrivedAt: min(b.Sender.Arrived.Sub(began), b.since), greatestAge: began.Add(b.since).Sub(time.UnixMilli(timestamp)),
 	}
 }
@@ -77,6 +81,8 @@ func (e *evidence) learn(cs *Clients, c *Past, h heldBatch) {
 		for _, t := range c.legacy {
 			if t.Client == format.CountName(h.Sender.Client) {
 				e.count, e.counted = t.Last, true
+			} else if t.Client == h.Sender.Client && isLead(t) {
+				e.lead = inheritLead(c, t)
 			} else if t.Client == h.Sender.Client {
 				e.rising, e.shared, e.backlogUntil = e.rising || t.Rising, e.shared || t.Shared, c.Fence+MaxStragglerWait
 			}
@@ -133,8 +139,12 @@ func (e *evidence) refuses(cs *Clients, c *Past, h heldBatch) bool {
 	unproven := !e.rising && b.greatestAge.Abs() > lull // as timestamps that run backwards would be
 	return slices.ContainsFunc(e.trails, func(t trail) bool {
 		switch {
-		case t.node == b.node || Passes(connected, t.fence):
+		case Passes(connected, t.fence):
 			return false
+		case t.node == b.node:
+			// A door has led the client to another node since, and this batch was left behind. Just after a takeover it may be a namesake's backlog.
+			moved := t.via != b.via && t.connectedAt > b.arrivedAt-MaxStragglerWait
+			return moved && b.arrivedAt < t.arrivedAt-MaxStragglerWait && (c.Fence == 0 || b.beganAt >= c.Fence+MaxStragglerWait)
 		case b.arrivedAt < t.arrivedAt-StragglerWait && b.fence >= t.fence:
 			return true
 		case e.untimed:

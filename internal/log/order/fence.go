@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"driftlog/internal/format"
-	"driftlog/internal/log/chain"
 )
 
 // The fence has one rule: a batch is taken only if its connection was made after the last batch of that client and
@@ -28,8 +27,24 @@ type route struct {
 	partitions partitionSet
 	// fence is for its own connections, and leaves is the one that it leaves behind if it ends now.
 	fence, leaves time.Duration
-	// A member can say ever less of a connection's age. So the oldest that has passed is kept, and vouches for the newer.
-	oldest, oldestConnected time.Duration
+	// A door's route has a voucher for each node that it has led through, since their clocks cannot be compared.
+	vouchers []voucher
+}
+
+// A member can say ever less of a connection's age. So the oldest that has passed is kept, and vouches for the newer.
+type voucher struct {
+	via                   format.NodeID
+	connection, connected time.Duration
+}
+
+// maxVouchers is more than a crew. To forget one may cost a refusal.
+const maxVouchers = 16
+
+func (r *route) voucherFor(from *Sender) *voucher {
+	if i := slices.IndexFunc(r.vouchers, func(v voucher) bool { return v.via == from.Via }); i >= 0 {
+		return &r.vouchers[i]
+	}
+	return nil
 }
 
 // FenceAfter keeps out the connections that there were at a time.
@@ -56,14 +71,17 @@ func (f *fencedOrder) pass(cs *Clients, c *Past, h heldBatch) bool {
 	}
 	r := f.routeOf(a)
 	if r == nil {
-		r = &route{node: a.Sender.Node, oldest: chain.Never}
+		r = &route{node: a.Sender.Node}
 		f.routes = append(f.routes, r)
 	}
 	if r.partitions.add(a.Partition) {
 		r.fence = max(r.fence, f.ended)
 	}
-	if a.Sender.Connection < r.oldest || !Passes(r.oldestConnected, max(r.fence, c.Fence)) {
-		r.oldest, r.oldestConnected = a.Sender.Connection, connected
+	switch passed, v := (voucher{a.Sender.Via, a.Sender.Connection, connected}), r.voucherFor(a.Sender); {
+	case v == nil:
+		r.vouchers = append(slices.Delete(r.vouchers, 0, len(r.vouchers)/maxVouchers), passed)
+	case passed.connection < v.connection || !Passes(v.connected, max(r.fence, c.Fence)):
+		*v = passed
 	}
 	r.leaves = FenceAfter(cs.lane.Now())
 	return true
@@ -73,8 +91,8 @@ func (f *fencedOrder) pass(cs *Clients, c *Past, h heldBatch) bool {
 func (f *fencedOrder) clears(cs *Clients, c *Past, a Batch) (connected time.Duration, clear bool) {
 	connected, fence := a.Sender.Connected.Sub(cs.Began), f.ended
 	if r := f.routeOf(a); r != nil {
-		if a.Sender.Connection >= r.oldest {
-			connected = max(connected, r.oldestConnected)
+		if v := r.voucherFor(a.Sender); v != nil && a.Sender.Connection >= v.connection {
+			connected = max(connected, v.connected)
 		}
 		if r.partitions.has(a.Partition) {
 			fence = r.fence
@@ -109,10 +127,10 @@ func (f *fencedOrder) forget(*Past) time.Duration {
 }
 
 func (f *fencedOrder) bytes() int {
-	const clientBytes, routeBytes, wordBytes = 144, 72, 16
+	const clientBytes, routeBytes, wordBytes, voucherBytes = 144, 88, 16, 24
 	bytes := clientBytes
 	for _, r := range f.routes {
-		bytes += routeBytes + cap(r.partitions)*wordBytes
+		bytes += routeBytes + cap(r.partitions)*wordBytes + cap(r.vouchers)*voucherBytes
 	}
 	return bytes
 }

@@ -2,6 +2,7 @@ package order
 
 import (
 	"cmp"
+	"maps"
 	"math"
 	"slices"
 	"time"
@@ -42,6 +43,9 @@ func (cs *Clients) inherit(c *Past, legacy *format.Legacy, arrivedAt time.Durati
 	}
 	trails := slices.Clone(legacy.Trails)
 	for i := range trails {
+		if isLead(trails[i]) {
+			continue
+		}
 		if trails[i].Last = min(trails[i].Last, greatest); trails[i].Node == format.CountNode {
 			trails[i].Client = legacy.Bind(trails[i].Client)
 		}
@@ -55,7 +59,7 @@ func (cs *Clients) nodeOf(sender format.NodeID) format.NodeID { return cmp.Or(se
 // behindLegacy reports whether an earlier owner may have stored a later batch of this client, by way of another node.
 func (cs *Clients) behindLegacy(c *Past, a Batch, stamp int64) bool {
 	return !Passes(a.Sender.Connected.Sub(cs.Began), c.Fence) && slices.ContainsFunc(c.legacy, func(t format.Trail) bool {
-		return t.Client == a.Sender.Client && t.Node != cs.nodeOf(a.Sender.Node) && stamp <= t.Last
+		return t.Client == a.Sender.Client && !isLead(t) && t.Node != cs.nodeOf(a.Sender.Node) && stamp <= t.Last
 	})
 }
 
@@ -87,10 +91,12 @@ func (cs *Clients) legacyOf(c *Past, p format.Partition, end int64, clients []kn
 	}
 	l := format.Legacy{Partition: p, End: end, Rest: c.unknown.last}
 	var all []ranked
-	counts := map[uint64]int64{}
+	counts, leads := map[uint64]int64{}, map[uint64]ranked{}
 	for _, t := range c.legacy {
 		if t.Node == format.CountNode {
 			counts[t.Client] = t.Last
+		} else if isLead(t) {
+			leads[t.Client] = ranked{t, t.Last}
 		} else {
 			all = append(all, ranked{t, t.Last})
 		}
@@ -99,6 +105,9 @@ func (cs *Clients) legacyOf(c *Past, p format.Partition, end int64, clients []kn
 		if k.fence == c.Fence {
 			if delete(counts, format.CountName(k.client)); k.counted {
 				counts[format.CountName(k.client)] = k.count
+			}
+			if k.lead.route != 0 && len(k.trails) > 0 {
+				leads[k.client] = ranked{k.lead.trail(k.client), k.trails[len(k.trails)-1].last}
 			}
 		}
 		l.Rest = max(l.Rest, k.unknown.last)
@@ -110,6 +119,7 @@ func (cs *Clients) legacyOf(c *Past, p format.Partition, end int64, clients []kn
 			all = append(all, ranked{trail, t.last})
 		}
 	}
+	all = slices.AppendSeq(all, maps.Values(leads)) // in any order
 	slices.SortStableFunc(all, func(a, b ranked) int {
 		return cmp.Or(cmp.Compare(b.last, a.last), cmp.Compare(a.Client, b.Client), cmp.Compare(a.Node, b.Node))
 	})

@@ -1,5 +1,10 @@
 // Package order keeps the batches of a producer without idempotence in order when they come through different nodes. It is pure.
 // Its tests are stories of whole lanes, and so are in package lane.
+//
+// A client's first batches through another node wait a moment for stragglers from the old one. Then a fence refuses its older
+// connections. Some clients would be reordered by a refusal, and those are refused only batches that seem overtaken already. An
+// owner that gives a partition up leaves what it knows of this to the next owner, as a legacy. See
+// journal/order-across-routes.md.
 package order
 
 import (
@@ -39,6 +44,17 @@ type Sender struct {
 	// A spared client that is Fragile is refused only a batch that is a second late, and one that is Unacked none at all.
 	// Shared says that several producers have this address and id, so an old timestamp counts only if it is older than usual.
 	Fragile, Shared, Unacked bool
+	// AtDoor says that Number is that of the virtual broker which the client dialled, and that Node stands for that broker.
+	// Via is then the node that the client is connected to, whose clock Connection is on.
+	// Stray says that the partition had another broker when the batch came there.
+	AtDoor, Stray bool
+	Via           format.NodeID
+}
+
+// PlaceAtDoor makes the virtual broker the client's route. A door leads producers with one address and id to different nodes,
+// which must not look like one producer that keeps changing its map. Their broker changes only when their map does.
+func (s *Sender) PlaceAtDoor(broker int64) {
+	s.AtDoor, s.Numbered, s.Number, s.Via, s.Node = true, false, broker, s.Node, format.NodeID(2+broker)
 }
 
 // A Batch is what decides the turn of an append without idempotence.

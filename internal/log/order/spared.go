@@ -92,13 +92,14 @@ func (s *sparedOrder) overtaken(a Batch) bool {
 
 func (s *sparedOrder) late(cs *Clients, c *Past, h heldBatch) bool {
 	s.learn(cs, c, h)
-	return s.overtaken(h.Batch) || s.refuses(cs, c, h)
+	return s.overtaken(h.Batch) || s.lead.overtook(cs, h.Batch) || s.refuses(cs, c, h)
 }
 
 func (s *sparedOrder) pass(cs *Clients, c *Past, h heldBatch) bool {
 	if s.late(cs, c, h) {
 		return false
 	}
+	s.noteLead(cs, h.Batch)
 	s.note(cs.trailOf(h))
 	a := h.Batch
 	s.count, s.counted = a.Sender.Number, a.counts()
@@ -118,6 +119,6 @@ func (s *sparedOrder) pass(cs *Clients, c *Past, h heldBatch) bool {
 }
 
 func (s *sparedOrder) bytes() int {
-	const clientBytes, wayBytes, trailBytes = 256, 24, 64
+	const clientBytes, wayBytes, trailBytes = 312, 24, 72
 	return clientBytes + cap(s.ways)*wayBytes + cap(s.trails)*trailBytes
 }

@@ -44,10 +44,20 @@ func (m Message) Encode(e *format.Encoder) {
 	m.Producer.Encode(e)
 	m.Part.Encode(e)
 	e.Uint(uint64(m.Term))
-	e.Bool(m.Fenced)
+	e.Bool(*m.flag())
 	e.Uint(m.Nonce)
 }
 
 func DecodeMessage(d *format.Decoder) Message {
-	return Message{Kind(d.UintUpTo(math.MaxUint8)), DecodeProducer(d), DecodeName(d), Term(d.Uint31()), d.Bool(), d.Uint()}
+	m := Message{Kind: Kind(d.UintUpTo(math.MaxUint8)), Producer: DecodeProducer(d), Part: DecodeName(d), Term: Term(d.Uint31())}
+	*m.flag(), m.Nonce = d.Bool(), d.Uint()
+	return m
+}
+
+// flag is the one that a message of this kind can have. The encoding has room for no second.
+func (m *Message) flag() *bool {
+	if m.Kind.ToShard() {
+		return &m.NeedsAdd
+	}
+	return &m.Fenced
 }

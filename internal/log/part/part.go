@@ -11,6 +11,7 @@
 //	  |<------ Expected --------|   from memory
 //	  |------- Enlist --------->|   as the part's first batch is drafted, and again from each new owner
 //	  |<------ Enlisted --------|   once that is committed
+//	  |<------- Ending ---------|   as a commit arrives
 //	  |<--- Commit or Abort ----|   once the outcome is committed, or the refusal is confirmed
 //	  |------- Closed --------->|   once the marker is committed
 package part
@@ -76,7 +77,7 @@ const (
 	// Commit and Abort are a part's outcome. Each is answered with Closed, even if the part is not open.
 	Commit
 	Abort
-	// Earlier builds send this number as they draft a marker. It is ignored, and they take Closed in its place.
+	// This number is no longer sent.
 	_
 	// Closed says that the part is not open and never will be: its marker is committed, or it never landed.
 	// It waits until all that the owner has drafted is committed, and its lane is confirmed.
@@ -94,11 +95,16 @@ const (
 	// HangUp is for a partition's own node, and for those that forward appends to it, when a Sweep has shut out the producer's connections.
 	// They close those before they bring a batch that would be refused. It has no answer, and no promise depends on it.
 	HangUp
-	// Inquire asks whether the producer may open a part in Part.Place, and is not repeated. Earlier builds drop it.
+	// Inquire asks whether the producer may open a part in Part.Place, and is not repeated.
 	Inquire
 	// Expected and Unexpected answer it, with its Term and Nonce. The first promises nothing. The second waits until the shard's lane is confirmed.
 	Expected
 	Unexpected
+	// Unadded is Unexpected for a batch that cannot be a late one, since its epoch has had no outcome. It answers only an Inquire with NeedsAdd.
+	Unadded
+	// Ending says that the part's producer has asked to commit under KIP-890, so any further write in its epoch is of a transaction that it should not have begun.
+	// Such writes wait for the outcome. It is sent once, before that is committed, and has no answer. Earlier builds drop it.
+	Ending
 )
 
 // ToShard reports whether a message is for the shard of its transactional id. The others are for the owner of Part.Place.
@@ -116,6 +122,9 @@ type Message struct {
 	Term Term
 	// Fenced, in Abort and Unexpected, says that the producer's epoch is over.
 	Fenced bool
+	// NeedsAdd, in Inquire and Enlist, says that the write is of the protocol before KIP-890, so its transaction must have added the place.
+	// Earlier builds ignore it, and an owner does not know it of a part that it has inherited.
+	NeedsAdd bool
 	// Nonce joins an answer to its Sweep or Inquire.
 	Nonce uint64
 }

@@ -89,7 +89,7 @@ func (r *Recall) lastBatches(ctx context.Context, log Log, from, to int64) (last
 	}
 	for next := from; next < to && err == nil; {
 		if err = r.pace(); err == nil {
-			next, err = log.show(ctx, next, &to, anyTime, look)
+			next, err = log.show(ctx, next, &to, anyTime, sieve{producer: r.Batch.Producer, look: look})
 		}
 	}
 	return last, err

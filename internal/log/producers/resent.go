@@ -120,7 +120,7 @@ func (c *comparing) run(ctx context.Context) error {
 		if last < first || c.read[batches] {
 			continue
 		}
-		if shown, err := c.log.showAt(ctx, last, c.since, c.look); err != nil {
+		if shown, err := c.log.showAt(ctx, last, c.since, sieve{producer: c.Entry.ID, look: c.look}); err != nil {
 			return err
 		} else if !shown {
 			c.read[batches], c.earlier = true, true
@@ -146,7 +146,7 @@ func (c *comparing) goBack(ctx context.Context, first, to int64) (err error) {
 				return err
 			}
 			shown := 0
-			if next, err = c.log.show(ctx, next, &to, c.since, func(data []byte) { shown = 1; c.look(data) }); err != nil {
+			if next, err = c.log.show(ctx, next, &to, c.since, sieve{producer: c.Entry.ID, look: func(data []byte) { shown = 1; c.look(data) }}); err != nil {
 				return err
 			}
 			reads += shown
@@ -204,15 +204,16 @@ func (c *comparing) seemsAmongUnread() bool {
 }
 
 // showAt reads the chunk or run that holds an offset, unless all of that is older than a time.
-func (l Log) showAt(ctx context.Context, offset, since int64, look func([]byte)) (shown bool, err error) {
+func (l Log) showAt(ctx context.Context, offset, since int64, to sieve) (shown bool, err error) {
 	if offset < l.Root.End() {
 		chunk, err := l.Index.ChunkAt(ctx, l.Root, offset, since)
-		look(chunk)
-		return chunk != nil, err
+		to.show(chunk)
+		return chunk != nil, cmp.Or(err, to.err)
 	}
 	runs := format.RunsFrom(l.Runs, offset)
 	if len(runs) == 0 || runs[0].MaxTimestamp < since {
 		return false, nil
 	}
-	return true, l.Read(ctx, runs[:1], look)
+	err = l.Read(ctx, runs[:1], to.show)
+	return true, cmp.Or(err, to.err)
 }

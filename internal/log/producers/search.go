@@ -1,6 +1,7 @@
 package producers
 
 import (
+	"cmp"
 	"context"
 	"math"
 	"slices"
@@ -48,6 +49,22 @@ type Log struct {
 	Runs  []format.StoredRun
 	// Read shows the batches of some of those runs, in order.
 	Read func(ctx context.Context, runs []format.StoredRun, show func([]byte)) error
+}
+
+// A sieve shows stored batches to a search for one producer's, which it gets as they were sent. A merged batch has no producer of its own.
+type sieve struct {
+	producer int64
+	look     func([]byte)
+	// err is why some may have been missed.
+	err error
+}
+
+func (s *sieve) show(stored []byte) {
+	sent, err := batch.SentBy(stored, s.producer)
+	if err != nil {
+		s.err = format.Damaged("%v", err)
+	}
+	s.look(sent)
 }
 
 // Search asks the log what [Recall.Consult] has left open.
@@ -122,7 +139,7 @@ func (s *search) narrow(ctx context.Context) error {
 		if err := s.pace(); err != nil {
 			return err
 		}
-		next, err := s.log.show(ctx, s.next, &s.hi, s.since, s.look)
+		next, err := s.log.show(ctx, s.next, &s.hi, s.since, sieve{producer: s.Batch.Producer, look: s.look})
 		if err != nil {
 			return err
 		}
@@ -141,18 +158,18 @@ func (s *search) narrow(ctx context.Context) error {
 }
 
 // show reads the next few chunks or runs that are not older than a time, and returns the offset after them.
-// It needs none from end on, which look may lower.
-func (l Log) show(ctx context.Context, offset int64, end *int64, since int64, look func([]byte)) (next int64, err error) {
+// It needs none from end on, which the search may lower.
+func (l Log) show(ctx context.Context, offset int64, end *int64, since int64, to sieve) (next int64, err error) {
 	if offset < l.Root.End() {
 		chunks, next, err := l.Index.Since(ctx, l.Root, offset, since, SearchReadAhead)
 		if err != nil {
 			return 0, err
 		}
 		for _, chunk := range chunks {
-			look(chunk)
+			to.show(chunk)
 		}
 		if len(chunks) == SearchReadAhead {
-			return next, nil
+			return next, to.err
 		}
 		offset = l.Root.End()
 	}
@@ -167,7 +184,8 @@ func (l Log) show(ctx context.Context, offset int64, end *int64, since int64, lo
 			runs = append(runs, run)
 		}
 	}
-	return next, l.Read(ctx, runs, look)
+	err = l.Read(ctx, runs, to.show)
+	return next, cmp.Or(err, to.err)
 }
 
 // look narrows the search by each of the producer's batches that it is shown.

@@ -14,7 +14,9 @@ import (
 // same entries takes up to 200, and is slower to copy for a checkpoint.
 type Table struct {
 	entries rows
-	index   []uint32 // one more than a position in entries, or 0; its length is a power of two
+	// index has one more than a position in entries, or 0. Its length is a power of two. The bits that no position needs
+	// are a tag, from the id's hash, so a search loads no other producer's row: each would be a cache miss.
+	index []uint32
 }
 
 // indexSeed keeps a client from choosing ids that all collide. Nothing that can be seen depends on it.
@@ -41,27 +43,41 @@ func (t *Table) Find(id int64) *format.Producer {
 	if len(t.index) == 0 {
 		return nil
 	}
-	if position := *t.cell(id); position != 0 {
-		return t.entries.at(int(position - 1))
+	mask := t.mask()
+	for i, tag := t.home(id); t.index[i] != 0; i = (i + 1) & mask {
+		if t.index[i]&^mask != tag {
+			continue
+		}
+		if entry := t.entries.at(int(t.index[i]&mask) - 1); entry.ID == id {
+			return entry
+		}
 	}
 	return nil
 }
 
-// cell is the place in the index that holds id, or would.
-func (t *Table) cell(id int64) *uint32 {
-	mask := uint64(len(t.index) - 1)
-	for i := maphash.Comparable(indexSeed, id) & mask; ; i = (i + 1) & mask {
-		if position := t.index[i]; position == 0 || t.entries.at(int(position-1)).ID == id {
-			return &t.index[i]
-		}
+// mask covers a place in the index, and so any position too.
+func (t *Table) mask() uint32 { return uint32(len(t.index) - 1) }
+
+// home is where the search for an id begins.
+func (t *Table) home(id int64) (place, tag uint32) {
+	hash := maphash.Comparable(indexSeed, id)
+	return uint32(hash) & t.mask(), uint32(hash) &^ t.mask()
+}
+
+// enter takes an id that is not in the index.
+func (t *Table) enter(id int64, position int) {
+	i, tag := t.home(id)
+	for t.index[i] != 0 {
+		i = (i + 1) & t.mask()
 	}
+	t.index[i] = tag | uint32(position+1)
 }
 
 // reindex leaves the index between three eighths and three quarters full.
 func (t *Table) reindex() {
 	t.index = make([]uint32, 1<<bits.Len(uint(t.entries.len*4/3+1)))
 	for i, entry := range t.entries.from(0) {
-		*t.cell(entry.ID) = uint32(i + 1)
+		t.enter(entry.ID, i)
 	}
 }
 
@@ -86,7 +102,7 @@ func (t *Table) replace(known *format.Producer, entry format.Producer) {
 	if t.entries.add(entry); t.entries.len*4 >= len(t.index)*3 {
 		t.reindex()
 	} else {
-		*t.cell(entry.ID) = uint32(t.entries.len)
+		t.enter(entry.ID, t.entries.len-1)
 	}
 }
 

@@ -2,6 +2,7 @@ package producers
 
 import (
 	"math"
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"unsafe"
@@ -78,5 +79,30 @@ func TestProducerIDsCannotBeChosenToCollide(t *testing.T) {
 		} else if run > count/10 {
 			t.Fatalf("a lookup may visit %d cells", run)
 		}
+	}
+}
+
+func TestAMatchingTagIsNotTakenForTheProducer(t *testing.T) {
+	// With so many, a tag has 12 bits, and some hundreds of the strangers meet their own.
+	const count = 700_000
+	var table Table
+	for id := range int64(count) {
+		table.Record(format.Sequence{Producer: id, Count: 1}, 0)
+	}
+	for id := range int64(count) {
+		if known := table.Find(id); known == nil || known.ID != id {
+			t.Fatalf("producer %d is found as %v", id, known)
+		}
+		if stranger := table.Find(count + id); stranger != nil {
+			t.Fatalf("unknown producer %d is found as %v", count+id, stranger)
+		}
+	}
+}
+
+// BenchmarkRecord is one lane of 32 partitions, as it comes to know 40,000 producers.
+func BenchmarkRecord(b *testing.B) {
+	var tables [32]Table
+	for offset := int64(0); b.Loop(); offset++ {
+		tables[rand.N(len(tables))].Record(format.Sequence{Producer: rand.Int64N(40_000), Count: 1, Offset: offset}, 0)
 	}
 }

@@ -13,6 +13,7 @@ import (
 	"driftlog/internal/log/lane"
 	"driftlog/internal/store"
 	"driftlog/internal/store/driver"
+	"driftlog/internal/timing"
 )
 
 const (
@@ -32,11 +33,14 @@ const (
 // Bodies that are not in a pack yet are never pushed out, so packing reads nothing back. Those on their
 // way to the store have their room already. If these two kinds alone fill the Tail, appends wait.
 type Tail struct {
-	// Changed is raised when a read may give more than it did.
+	// Changed is raised when any read may give more than it did. Readers at their partitions' ends take a Watch instead.
 	Changed lane.Signal
 	// ChangedOrLoaded is also raised when part of a pack has arrived, which live readers need not hear.
 	ChangedOrLoaded lane.Signal
+	// Link may be set before the first use.
+	Link timing.Link
 
+	waiters  lane.Waiters
 	store    *driver.Driver
 	logger   *slog.Logger
 	maxBytes atomic.Int64
@@ -73,6 +77,27 @@ func New(driver *driver.Driver, maxBytes int64, logger *slog.Logger) *Tail {
 	t.Changed.Also = &t.ChangedOrLoaded
 	t.Resize(maxBytes)
 	return t
+}
+
+// Watch is taken before a read.
+func (t *Tail) Watch() lane.Watch { return t.waiters.Watch(t.Changed.Next()) }
+
+// Wake tells readers that some runs have been committed.
+func (t *Tail) Wake(runs []format.Run) {
+	t.waiters.Wake(runs)
+	t.Changed.Raise()
+}
+
+// WakeAll tells them of a change that may matter to any partition.
+func (t *Tail) WakeAll() {
+	t.waiters.WakeAll()
+	t.Changed.Raise()
+}
+
+// WakeUnowned tells them of one that cannot matter to the lanes that this node owns.
+func (t *Tail) WakeUnowned() {
+	t.waiters.WakeUnowned()
+	t.Changed.Raise()
 }
 
 // Resize changes how much the Tail may hold.
@@ -202,7 +227,7 @@ func (t *Tail) changeNeeds(change func()) {
 }
 
 // PackBytes leaves room for a pack that is being written, the next, and some that is packed.
-func (t *Tail) PackBytes() int64 { return min(archive.PackBytes, t.maxBytes.Load()/3) }
+func (t *Tail) PackBytes() int64 { return min(t.Link.Scale(archive.PackBytes), t.maxBytes.Load()/3) }
 
 // RoundBytes is the most that one round of a lane's packs may take on. What an earlier owner wrote must be read
 // back even while appends fill the Tail, so all of a node's lanes together take no more of that than one pack's third.
@@ -302,23 +327,49 @@ func (t *Tail) Await(ctx context.Context, load fold.Load) ([]byte, error) {
 
 // Load begins to read a segment back, if there is room. It returns the error of a recent attempt.
 func (t *Tail) Load(load fold.Load) error {
+	begun, err := t.begin(load)
+	if begun {
+		t.get(load)
+	}
+	return err
+}
+
+// Borrow is Load for a body that is to come from elsewhere, so that no reader sends to the store for it meanwhile.
+// It returns nil if no load has begun. Otherwise settle must be called once: with the body, or with nil to have it read from the store after all.
+func (t *Tail) Borrow(load fold.Load) (settle func(body []byte)) {
+	if begun, _ := t.begin(load); !begun {
+		return nil
+	}
+	return func(body []byte) {
+		if body == nil {
+			t.get(load)
+		} else {
+			t.loaded(load, body, nil)
+		}
+	}
+}
+
+func (t *Tail) begin(load fold.Load) (begun bool, _ error) {
 	id, class := load.Segment, load.Class
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if err, known := t.loads[id]; known || t.bodies[id] != nil || !t.admits(load) {
-		return err
+		return false, err
 	}
 	t.loads[id] = nil
 	t.loading[class]++
 	t.loadingBytes[class] += load.Bytes
 	t.evict()
+	return true, nil
+}
+
+func (t *Tail) get(load fold.Load) {
 	ctx, cancel := context.WithTimeout(context.Background(), store.Patience)
-	t.store.Go(ctx, fold.SegmentRequest(id, class), func(result store.Result) {
+	t.store.Go(ctx, fold.SegmentRequest(load.Segment, load.Class), func(result store.Result) {
 		cancel()
-		body, err := fold.SegmentBody(id, result)
+		body, err := fold.SegmentBody(load.Segment, result)
 		t.loaded(load, body, err)
 	})
-	return nil
 }
 
 func (t *Tail) admits(load fold.Load) bool {

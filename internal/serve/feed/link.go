@@ -7,13 +7,16 @@ import (
 	"log/slog"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
+	"driftlog/internal/admission"
 	"driftlog/internal/cluster"
 	"driftlog/internal/cluster/links"
 	"driftlog/internal/cluster/mesh"
 	"driftlog/internal/cluster/routing"
 	"driftlog/internal/format"
+	"driftlog/internal/log/fold"
 	"driftlog/internal/timing"
 )
 
@@ -76,20 +79,21 @@ func (l *Link) follow(ctx context.Context, route routing.Route) {
 		}
 	}()
 	opened := sync.OnceFunc(l.Receiver.Opened) // before either half begins
+	var shares atomic.Bool
 	ask := func(ctx context.Context, conn net.Conn) {
 		opened()
-		l.ask(ctx, route.Owner, conn)
+		l.ask(ctx, route.Owner, conn, &shares)
 	}
 	receive := func(ctx context.Context, conn net.Conn) {
 		opened()
-		if err := l.receive(ctx, conn); errors.Is(err, format.ErrDamaged) {
+		if err := l.receive(ctx, conn, &shares); errors.Is(err, format.ErrDamaged) {
 			l.Logger.Error("cannot fold what a lane's owner fed", "lane", l.Lane, "err", err)
 		}
 	}
 	l.Cluster.Mesh.Caller(mesh.Feed).Connect(ctx, route.Owner, mesh.Stream{Halves: []mesh.Half{ask, receive}, RedialAfter: links.PingInterval})
 }
 
-func (l *Link) ask(ctx context.Context, owner *format.Statement, conn net.Conn) {
+func (l *Link) ask(ctx context.Context, owner *format.Statement, conn net.Conn, shares *atomic.Bool) {
 	ticker := time.NewTicker(links.PingInterval)
 	defer ticker.Stop()
 	for {
@@ -99,6 +103,9 @@ func (l *Link) ask(ctx context.Context, owner *format.Statement, conn net.Conn) 
 		ask := l.Receiver.Ask(owner)
 		if l.Cluster.View().Fitness.Relieves {
 			ask.MaxBodyBytes = 0 // the owner needs its link for puts and packs
+		}
+		if !shares.Load() {
+			ask.Sharing = Sharing{}
 		}
 		if _, err := conn.Write(ask.Encode()); err != nil {
 			return
@@ -112,11 +119,14 @@ func (l *Link) ask(ctx context.Context, owner *format.Statement, conn net.Conn) 
 	}
 }
 
-func (l *Link) receive(ctx context.Context, conn net.Conn) error {
+func (l *Link) receive(ctx context.Context, conn net.Conn, shares *atomic.Bool) error {
 	for r := bufio.NewReaderSize(conn, bufferBytes); ctx.Err() == nil; {
 		conn.SetReadDeadline(time.Now().Add(timing.PeerGone))
 		m, err := ReadMessage(r)
-		if err == nil {
+		if err == nil && m.Kind == Image {
+			shares.Store(m.Number >= Shares)
+			err = admission.Hold(ctx, fold.LoadCost(len(m.Head)), func() error { return l.Receiver.Take(&m) })
+		} else if err == nil {
 			err = l.Receiver.Take(&m)
 		}
 		if err != nil {

@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"driftlog/internal/cluster/mesh"
-	"driftlog/internal/cluster/routing"
 	"driftlog/internal/format"
 	"driftlog/internal/log/chain"
 	"driftlog/internal/log/fold"
@@ -29,15 +28,18 @@ const (
 
 // A Source feeds the lanes that a node owns. It is the shell around their [Supply]s.
 type Source struct {
-	view    func() *routing.View
+	// IsFar, if it is set before the first use, reports whether a node is in another zone.
+	IsFar func(format.NodeID) bool
+
 	pauses  *pause.Watch
 	metrics *Metrics
 	began   time.Time
 	// imaging is held while an image is made, which takes several times the memory of the image itself.
 	imaging sync.Mutex
 
-	mu     sync.Mutex
-	budget Budget
+	mu sync.Mutex
+	// Budget may be set before the first use.
+	Budget Budget
 	lanes  map[format.LaneID]*outlets
 }
 
@@ -56,8 +58,8 @@ type outlet struct {
 	doubting atomic.Bool
 }
 
-func NewSource(view func() *routing.View, pauses *pause.Watch, metrics *Metrics) *Source {
-	return &Source{view: view, pauses: pauses, metrics: metrics, began: time.Now(), lanes: map[format.LaneID]*outlets{}}
+func NewSource(pauses *pause.Watch, metrics *Metrics) *Source {
+	return &Source{pauses: pauses, metrics: metrics, began: time.Now(), lanes: map[format.LaneID]*outlets{}}
 }
 
 // Begin takes a lane that has not started yet.
@@ -71,10 +73,13 @@ func (s *Source) Begin(l *laneio.Lane) {
 func (s *Source) Committed(l *laneio.Lane, c lane.Commit) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	for _, o := range s.lanes[l.ID].open {
-		if o.Committed(time.Since(s.began), c, &s.budget) {
-			s.metrics.withheld.Inc()
-		}
+	open := s.lanes[l.ID].open
+	supplies := make([]*Supply, len(open))
+	for i, o := range open {
+		supplies[i] = &o.Supply
+	}
+	s.metrics.withheld.Add(float64(Deal(time.Since(s.began), c, supplies, &s.Budget)))
+	for _, o := range open {
 		o.wake.Ring()
 	}
 }
@@ -97,7 +102,7 @@ func (s *Source) Serve(ctx context.Context, caller format.NodeID, conn net.Conn)
 	if err != nil {
 		return
 	}
-	o := &outlet{wake: mesh.NewBell()}
+	o := &outlet{Supply: Supply{To: caller, Far: s.IsFar != nil && s.IsFar(caller)}, wake: mesh.NewBell()}
 	from, image := s.open(ask.Lane, o)
 	if from == nil {
 		return
@@ -116,7 +121,7 @@ func (s *Source) Serve(ctx context.Context, caller format.NodeID, conn net.Conn)
 		}
 	}
 	mesh.Converse(ctx, conn, receive, func(ctx context.Context, conn net.Conn) {
-		s.send(ctx, caller, conn, o, Message{Kind: Image, Head: image()})
+		s.send(ctx, conn, o, Message{Kind: Image, Number: Shares, Head: image()})
 	})
 }
 
@@ -163,19 +168,19 @@ func (s *Source) take(l *laneio.Lane, o *outlet, ask Ask) {
 		}
 	}
 	var confirm bool
-	if s.change(o, func() { confirm = o.Asked(ask, undecided) }); confirm {
+	if s.change(o, func() { confirm = o.Asked(time.Since(s.began), ask, undecided) }); confirm {
 		l.ConfirmLane(func(err error) { s.change(o, func() { o.Confirmed(ask.Ticket, err) }) })
 	}
 }
 
 // send writes a first message, and then all that the outlet is given.
-func (s *Source) send(ctx context.Context, to format.NodeID, conn net.Conn, o *outlet, m Message) {
+func (s *Source) send(ctx context.Context, conn net.Conn, o *outlet, m Message) {
 	w := bufio.NewWriterSize(conn, bufferBytes)
 	for ready, over := true, false; ; m, ready, over = s.next(o) {
 		conn.SetWriteDeadline(time.Now().Add(timing.PeerGone))
 		if ready {
 			written, err := m.WriteTo(w)
-			if s.count(to, written); err != nil {
+			if s.metrics.fed.Add(float64(written)); err != nil {
 				return
 			}
 			continue
@@ -191,17 +196,4 @@ func (s *Source) next(o *outlet) (m Message, ready, over bool) {
 	defer s.mu.Unlock()
 	m, ready = o.Next()
 	return m, ready, o.Over()
-}
-
-func (s *Source) count(to format.NodeID, bytes int64) {
-	s.metrics.fed.Add(float64(bytes))
-	view := s.view()
-	if i, found := slices.BinarySearchFunc(view.Nodes, to, format.CompareID); found && CrossesZones(view.Self, view.Nodes[i]) {
-		s.metrics.crossZone.Add(float64(bytes))
-	}
-}
-
-// CrossesZones reports whether bytes between two nodes are paid for, as far as they know.
-func CrossesZones(a, b *format.Statement) bool {
-	return a.Zone != b.Zone && a.Zone != "" && b.Zone != ""
 }

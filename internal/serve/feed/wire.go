@@ -19,6 +19,17 @@ type Ask struct {
 	Ticket int64
 	// MaxBodyBytes is the largest body that is worth sending.
 	MaxBodyBytes int
+	// Sharing must be zero unless the feed's image said [Shares].
+	Sharing Sharing
+}
+
+// Sharing is a replica's part in passing bodies on. With the zero value it takes none.
+type Sharing struct {
+	// Borrows says that it wants every body, and will ask a mate in its Zone for one. Lends says that it may be that mate.
+	Borrows, Lends bool
+	Zone           string
+	// Spares says that its feed has to queue. As the lender it then reads the body from the store, and leaves the owner's link to the puts.
+	Spares bool
 }
 
 func (a Ask) Encode() []byte {
@@ -26,13 +37,21 @@ func (a Ask) Encode() []byte {
 		e.Lane(a.Lane)
 		e.Uint(uint64(a.Ping))
 		e.Uint(uint64(a.Ticket))
-		e.Len(a.MaxBodyBytes)
+		if e.Len(a.MaxBodyBytes); a.Sharing.Borrows {
+			e.Bool(a.Sharing.Lends)
+			e.Text(a.Sharing.Zone)
+			e.Bool(a.Sharing.Spares)
+		}
 	})
 }
 
 func ReadAsk(r io.Reader) (Ask, error) {
 	return mesh.ReadFrame(r, func(d *format.Decoder) Ask {
-		return Ask{d.Lane(), time.Duration(d.Uint62()), d.Uint62(), int(d.UintUpTo(format.MaxObjectBytes))}
+		a := Ask{Lane: d.Lane(), Ping: time.Duration(d.Uint62()), Ticket: d.Uint62(), MaxBodyBytes: int(d.UintUpTo(format.MaxObjectBytes))}
+		if d.More() {
+			a.Sharing = Sharing{true, d.Bool(), d.Text(), d.Bool()}
+		}
+		return a
 	})
 }
 
@@ -52,11 +71,23 @@ const (
 	Lost
 )
 
+// Shares is the Number of an image whose sender can read an [Ask.Sharing]. An older build would hang up.
+const Shares = 1
+
+// A Lender is the one replica of a zone from which the others get a body. The zero value is none.
+type Lender struct {
+	Node format.NodeID
+	// Fed says that the owner has sent it the body. Otherwise it reads that from the store.
+	Fed bool
+}
+
 // A Message goes from an owner to a replica. Its bytes are shared, and never change.
 type Message struct {
 	Kind       Kind
 	Number     int64
 	Head, Body []byte
+	// Lender is of a segment, and is named only to a replica that borrows.
+	Lender Lender
 }
 
 // UnknownAge is what an echo says is undecided if it is to vouch for nothing, since its sender may have lost the lane during a pause.
@@ -76,7 +107,10 @@ func (m *Message) WriteTo(w io.Writer) (written int64, err error) {
 		e.Uint(uint64(m.Kind))
 		e.Uint(uint64(m.Number))
 		e.Len(len(m.Head))
-		e.Len(len(m.Body))
+		if e.Len(len(m.Body)); m.Lender.Node != 0 {
+			e.Node(m.Lender.Node)
+			e.Bool(m.Lender.Fed)
+		}
 	})
 	for _, part := range [][]byte{frame, m.Head, m.Body} {
 		n, err := w.Write(part)
@@ -93,6 +127,9 @@ func ReadMessage(r io.Reader) (Message, error) {
 	m, err := mesh.ReadFrame(r, func(d *format.Decoder) Message {
 		m := Message{Kind: Kind(d.UintUpTo(uint64(Lost))), Number: d.Uint62()}
 		headBytes, bodyBytes = d.UintUpTo(format.MaxObjectBytes), d.UintUpTo(format.MaxObjectBytes)
+		if d.More() {
+			m.Lender = Lender{d.Node(), d.Bool()}
+		}
 		return m
 	})
 	if err == nil {

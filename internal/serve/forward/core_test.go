@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -233,6 +234,34 @@ func TestNothingWaitsToBeSentForLongerThanARequestWould(t *testing.T) {
 	}
 }
 
+func TestAPatientAppendOutwaitsTheOthersOfItsPartition(t *testing.T) {
+	r := newRig(t, routes{})
+	r.append(idempotent, idempotent)
+	r.sent[0].AwaitedOwner = new(atomic.Bool)
+	r.wait(holdFor)
+	r.wantTold(errUnanswered, lane.ErrNotOwner)
+	r.append(idempotent)
+	r.sent[2].AwaitedOwner = new(atomic.Bool)
+	r.wait(holdPatientFor - holdFor)
+	r.wantTold(lane.ErrNotOwner, lane.ErrNotOwner, errUnanswered)
+	r.follow(routes{owner: alice})
+	r.wantAt(alice, 2)
+}
+
+// Replies leave in order, so a deleted topic would hold up the acks of all others.
+func TestNoAppendIsPatientWithAnOwnerThatTurnsItAway(t *testing.T) {
+	r := newRig(t, routes{owner: alice})
+	r.append(idempotent)
+	r.sent[0].AwaitedOwner = new(atomic.Bool)
+	for range timing.Request / timing.Tick {
+		if len(r.owners[alice].got) > 0 {
+			r.answer(alice, lane.ErrNotOwner)
+		}
+		r.wait(timing.Tick)
+	}
+	r.wantTold(lane.ErrNotOwner)
+}
+
 func TestANodeThatMayNotForwardFinishesWhatIsInFlightAndHoldsNothing(t *testing.T) {
 	r := newRig(t, routes{owner: alice})
 	r.append(idempotent, idempotent)
@@ -345,6 +374,9 @@ func TestAForwardedBatchKeepsWhatIsKnownOfIt(t *testing.T) {
 		}
 		sender := lane.Sender{Client: 5, Node: self.ID, Connected: ownersZero.Add(timing.KeepAlive), Connection: time.Second, Number: -9, Spared: a.Sender.Spared, Numbered: a.Sender.Numbered}
 		sender.Arrived, sender.Fragile, sender.Shared, sender.Unacked = ownersZero.Add(time.Second), a.Sender.Fragile, a.Sender.Shared, a.Sender.Unacked
+		if sender.Stray = a.Sender.Stray; a.Sender.AtDoor {
+			sender.PlaceAtDoor(a.Sender.Number)
+		}
 		if got.Sender != sender || got.Digest != 77 || !got.Forwarded || got.LeaderEpoch != 4 || got.Partition != payments {
 			t.Errorf("a forwarded batch is %+v", got)
 		}
@@ -466,21 +498,21 @@ func FuzzFrames(f *testing.F) {
 	})
 }
 
-// appendReversible is append for Java without idempotence.
-func (r *rig) appendReversible() {
+// appendLingers is append for Java without idempotence.
+func (r *rig) appendLingers() {
 	s := &sent{Append: numbered(len(r.sent), plain)}
-	s.Reversible, s.Waiter, r.sent = true, s, append(r.sent, s)
+	s.Lingers, s.Waiter, r.sent = true, s, append(r.sent, s)
 	r.core.Append(&s.Append)
 	r.settle()
 }
 
 func TestANodeThatLingersPassesOnOnlyWhatItsClientWouldReverse(t *testing.T) {
 	r := newRig(t, routes{owner: self, unready: true, lingers: true})
-	r.appendReversible()
+	r.appendLingers()
 	r.append(idempotent)
 	r.answer(self, lane.ErrNotOwner, lane.ErrNotOwner)
 	r.follow(routes{unready: true, lingers: true})
-	r.appendReversible()
+	r.appendLingers()
 	r.append(plain)
 	r.wantTold(errUnanswered, lane.ErrNotOwner, errUnanswered, lane.ErrNotOwner)
 	r.follow(routes{owner: bob, leaderEpoch: 1, unready: true, lingers: true})
@@ -491,9 +523,9 @@ func TestANodeThatLingersPassesOnOnlyWhatItsClientWouldReverse(t *testing.T) {
 
 func TestANodeThatHasLingeredRefusesWhatWaitsAndAwaitsWhatItHasSent(t *testing.T) {
 	r := newRig(t, routes{owner: alice, unready: true, lingers: true})
-	r.appendReversible()
+	r.appendLingers()
 	r.follow(routes{unready: true, lingers: true})
-	r.appendReversible()
+	r.appendLingers()
 	r.follow(routes{unready: true})
 	r.wantTold(errUnanswered, lane.ErrNotOwner)
 	r.answer(alice, nil)
@@ -507,7 +539,7 @@ func leaving(lanes int, lingering bool) Routes {
 	stopping := &format.Statement{ID: self.ID, Condition: format.Leaving, Claims: make([]format.Claim, lanes)}
 	return ViewRoutes{Lingering: lingering, View: &routing.View{
 		Self: stopping, Nodes: []*format.Statement{stopping, alice}, Able: 1,
-		Lanes: []routing.Route{{Owner: alice, Holdings: routing.UnknownHoldings}}, Places: map[format.Partition]routing.Place{payments: {}},
+		Lanes: []routing.Route{{Owner: alice, Holdings: routing.UnknownHoldings}}, Places: routing.Places{payments.Topic: make([]routing.Place, payments.Index+1)},
 	}}
 }
 
@@ -516,7 +548,7 @@ func TestANodeThatLingersPassesNothingOnUntilItHasHandedOverInTime(t *testing.T)
 	for _, inTime := range []bool{true, false} {
 		r := newRig(t, routes{owner: alice})
 		r.follow(leaving(1, true))
-		r.appendReversible()
+		r.appendLingers()
 		r.wait(timing.Tick)
 		r.wantAt(alice)
 		r.wantTold(errUnanswered)
@@ -537,9 +569,9 @@ func TestANodeThatLingersPassesNothingOnUntilItHasHandedOverInTime(t *testing.T)
 func TestANodeThatLingersRefusesNoTwoBatchesThatItHasHeld(t *testing.T) {
 	r := newRig(t, routes{owner: alice})
 	r.follow(leaving(1, true))
-	r.appendReversible()
+	r.appendLingers()
 	r.wait(timing.Tick)
-	r.appendReversible()
+	r.appendLingers()
 	r.follow(leaving(1, false))
 	if first, second := r.sent[0].Err, r.sent[1].Err; first == lane.ErrNotOwner && second == lane.ErrNotOwner {
 		known.Shows(t, "late-batch", "both are refused, and their client puts each at the head of its queue")
@@ -555,8 +587,8 @@ func TestANodeThatLingersRefusesNoTwoBatchesWhileAnotherLaneChangesHands(t *test
 	changing := leaving(0, true).(ViewRoutes)
 	changing.Changing = true
 	r.follow(changing)
-	r.appendReversible()
-	r.appendReversible()
+	r.appendLingers()
+	r.appendLingers()
 	changing.Lingering = false
 	r.follow(changing)
 	if first, second := r.sent[0].Err, r.sent[1].Err; first == lane.ErrNotOwner && second == lane.ErrNotOwner {

@@ -49,6 +49,9 @@ type Forwarder struct {
 	mu    sync.Mutex
 	core  *Core
 	lines map[format.LaneID]*line
+	// rounds is how many calls of [Forwarder.Together] are under way, and unrung are the links that have become due meanwhile.
+	rounds int
+	unrung []*connection
 }
 
 // A line is the appends on their way into a local lane. One goroutine at a time takes them there, so that they stay in order.
@@ -84,6 +87,7 @@ func (f *Forwarder) Run(ctx context.Context, routesChanged *lane.Signal) {
 		changed, was := routesChanged.Next(), stranded
 		f.step(func(c *Core) {
 			c.Tick()
+			f.ringAll() // however long a round lasts
 			stranded = c.Stranded()
 		})
 		if stranded != was {
@@ -105,6 +109,26 @@ func (f *Forwarder) Append(appends []lane.Append) {
 			c.Append(&appends[i])
 		}
 	})
+}
+
+// Together calls read, and has what is appended meanwhile leave after that. The first append would otherwise take a frame to itself, and the rest wait for the next.
+func (f *Forwarder) Together(read func()) {
+	f.mu.Lock()
+	f.rounds++
+	f.mu.Unlock()
+	read()
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.rounds--
+	f.ringAll()
+}
+
+// ringAll is called with the lock held.
+func (f *Forwarder) ringAll() {
+	for _, c := range f.unrung {
+		c.due.Ring()
+	}
+	f.unrung = emptied(f.unrung)
 }
 
 // Counts are the Core's.
@@ -176,7 +200,10 @@ func (f *Forwarder) tendLinks(effects *Effects) {
 		go f.connect(ctx, l, c)
 	}
 	for _, l := range effects.Write {
-		l.Shell.(*connection).due.Ring()
+		f.unrung = append(f.unrung, l.Shell.(*connection))
+	}
+	if f.rounds == 0 {
+		f.ringAll()
 	}
 	for _, l := range effects.HangUp {
 		l.Shell.(*connection).hangUp()
@@ -204,27 +231,32 @@ func (f *Forwarder) read(l *Link, conn net.Conn) {
 	}
 }
 
+// write sleeps only if it is rung too soon after a frame. Rounds that are further apart than that cost it no timer.
 func (f *Forwarder) write(ctx context.Context, l *Link, c *connection, conn net.Conn) {
 	var frame []byte
-	for ctx.Err() == nil {
-		f.mu.Lock()
-		frame = f.core.Gather(l, frame)
-		f.mu.Unlock()
-		if len(frame) == 0 {
-			c.due.Await(ctx)
-			continue
-		}
-		gatheredAt := time.Now()
-		if _, err := conn.Write(frame); err != nil {
-			c.hangUp()
-		}
-		f.config.Sent(l.Owner, len(frame))
-		if len(frame) < GatherBytes {
-			time.Sleep(f.frameGap() - time.Since(gatheredAt))
-		} else if cap(frame) > maxPooledBytes {
-			frame = nil
+	for gatheredAt := (time.Time{}); c.due.Await(ctx); {
+		time.Sleep(f.frameGap() - time.Since(gatheredAt))
+		for more := true; more && ctx.Err() == nil; {
+			if frame, more = f.gather(l, frame); len(frame) == 0 {
+				break
+			}
+			gatheredAt = time.Now()
+			if _, err := conn.Write(frame); err != nil {
+				c.hangUp()
+			}
+			if f.config.Sent(l.Owner, len(frame)); cap(frame) > maxPooledBytes {
+				frame = nil
+			}
 		}
 	}
+}
+
+// gather reports whether it must be called again. If not, the link is rung when it has more.
+func (f *Forwarder) gather(l *Link, buffer []byte) (frame []byte, more bool) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	frame = f.core.Gather(l, buffer)
+	return frame, !l.rest()
 }
 
 func (f *Forwarder) frameGap() time.Duration {

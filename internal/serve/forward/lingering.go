@@ -5,7 +5,7 @@ import (
 	"time"
 )
 
-// Lingering is a stopping node's time for the appends that are [lane.Append.Reversible].
+// Lingering is a stopping node's time for each append that [lane.Append.Lingers].
 type Lingering struct {
 	// Now is the node's clock.
 	Now func() time.Duration

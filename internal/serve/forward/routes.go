@@ -12,7 +12,7 @@ type Routes interface {
 	Destination(format.Partition) Destination
 	// Forwards reports whether this node may hold appends, and pass them to others.
 	Forwards() bool
-	// Lingers is Forwards for an append that is [lane.Append.Reversible], at a node that is being stopped.
+	// Lingers is Forwards for an append that [lane.Append.Lingers], at a node that is being stopped.
 	Lingers() bool
 	// Holds reports whether a node that lingers is to pass nothing on yet. Only its hand-over shows that the store is still quick
 	// enough for an ack to come before the exit. If that is late, what has waited can be refused, but what has been sent would be stored twice.
@@ -34,6 +34,8 @@ type Destination struct {
 	Lane        format.LaneID
 	Epoch       format.Epoch
 	LeaderEpoch int32
+	// Placeless says that every lane has an owner, and none has the partition.
+	Placeless bool
 }
 
 // same leaves out the leader epoch, which an owner may raise. It answers all that it has been sent in any case.
@@ -74,7 +76,7 @@ func (v ViewRoutes) node(id format.NodeID) *format.Statement {
 func (v ViewRoutes) Destination(p format.Partition) Destination {
 	place, known := v.Partition(p)
 	if !known {
-		return Destination{}
+		return Destination{Placeless: len(v.Lanes) > 0 && !slices.ContainsFunc(v.Lanes, func(r routing.Route) bool { return r.Owner == nil })}
 	}
 	route := v.Lane(place.Lane)
 	to := Destination{Lane: place.Lane, Epoch: route.Holdings.AsOf.Epoch, LeaderEpoch: place.LeaderEpoch}

@@ -6,8 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
+	"driftlog/internal/admission"
 	"driftlog/internal/cluster/links"
 	"driftlog/internal/cluster/mesh"
 	"driftlog/internal/format"
@@ -16,13 +15,12 @@ import (
 
 // A Server is the shell around an [Intake]. It reads no more from its links while their appends fill its memory.
 type Server struct {
-	intake      *Intake
-	memory      *semaphore.Weighted
-	memoryBytes int
+	intake *Intake
+	memory *admission.Account
 }
 
-func NewServer(lanes Lanes, memoryBytes int64) *Server {
-	return &Server{intake: NewIntake(lanes, time.Now), memory: semaphore.NewWeighted(memoryBytes), memoryBytes: int(memoryBytes)}
+func NewServer(lanes Lanes, memory *admission.Account) *Server {
+	return &Server{intake: NewIntake(lanes, time.Now), memory: memory}
 }
 
 // HangUpOn is [Intake.HangUpOn].
@@ -74,7 +72,7 @@ func (s *Server) Serve(ctx context.Context, caller format.NodeID, conn net.Conn)
 }
 
 func (s *Server) read(ctx context.Context, inlet *Inlet, frames *mesh.Frames[Header]) {
-	freed := func(cost int) { s.memory.Release(s.weight(cost)) }
+	freed := func(cost int) { s.memory.Give(int64(cost)) }
 	for {
 		if h, err := frames.Header(); err != nil || h != (Header{}) && s.take(ctx, inlet, frames, h, freed) != nil {
 			return
@@ -82,11 +80,8 @@ func (s *Server) read(ctx context.Context, inlet *Inlet, frames *mesh.Frames[Hea
 	}
 }
 
-// weight lets a frame through that is larger than all the memory, by itself.
-func (s *Server) weight(cost int) int64 { return int64(min(cost, s.memoryBytes)) }
-
 func (s *Server) take(ctx context.Context, inlet *Inlet, frames *mesh.Frames[Header], h Header, freed func(int)) error {
-	if err := s.memory.Acquire(ctx, s.weight(h.Cost())); err != nil {
+	if err := s.memory.Take(ctx, int64(h.Cost())); err != nil {
 		return err
 	}
 	frame := NewFrame(h, freed)

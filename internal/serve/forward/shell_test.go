@@ -14,6 +14,7 @@ import (
 	"testing"
 	"time"
 
+	"driftlog/internal/admission"
 	"driftlog/internal/batch/batchtest"
 	"driftlog/internal/cluster/links"
 	"driftlog/internal/format"
@@ -61,7 +62,7 @@ func connected(t testing.TB, owner *format.Statement, l *slowLane, memoryBytes i
 		t.Fatal(err)
 	}
 	t.Cleanup(func() { listener.Close() })
-	server := NewServer(l.append, memoryBytes)
+	server := NewServer(l.append, admission.NewLedger(1<<30).Open("test", memoryBytes))
 	go func() {
 		for conn, err := listener.Accept(); err == nil; conn, err = listener.Accept() {
 			go server.Serve(t.Context(), self.ID, conn)

@@ -48,8 +48,8 @@ func flagsOf(a *lane.Append) [6]*bool {
 	return [...]*bool{&a.Repeated, &a.RetriesLate, &a.Insisted, &a.OnlyRetry, fifth, sixth}
 }
 
-func senderFlagsOf(s *lane.Sender) [5]*bool {
-	return [...]*bool{&s.Spared, &s.Numbered, &s.Fragile, &s.Shared, &s.Unacked}
+func senderFlagsOf(s *lane.Sender) [7]*bool {
+	return [...]*bool{&s.Spared, &s.Numbered, &s.Fragile, &s.Shared, &s.Unacked, &s.AtDoor, &s.Stray}
 }
 
 const sweptTicket ticket = math.MaxInt64
@@ -68,6 +68,7 @@ var codes = []error{
 	lane.ErrOutOfOrder, lane.ErrDuplicate, lane.ErrTooLate, lane.ErrOldProducerEpoch, lane.ErrOutOfRange,
 	format.ErrTooLarge, batch.ErrCorrupt, lane.ErrOldRoute, lane.ErrNoRetry, lane.ErrExpired,
 	lane.ErrUnenlisted, lane.ErrTooManyParts, lane.ErrPartClosed, lane.ErrNotFirst, lane.ErrPlainInPart, lane.ErrResent,
+	lane.ErrNotAdded,
 }
 
 // A Failure is a lane's error, or none, on its way between nodes.
@@ -182,7 +183,9 @@ func (i *Inlet) cutRequest(b []byte, r *request) (rest []byte, whole bool) {
 		for bit, flag := range senderFlagsOf(&r.Sender) {
 			*flag = rest[40]&(1<<bit) != 0
 		}
-		rest = rest[senderBytes:]
+		if rest = rest[senderBytes:]; r.Sender.AtDoor {
+			r.Sender.PlaceAtDoor(r.Sender.Number)
+		}
 	} else if flags&transactionFlag != 0 {
 		end := transactionBytes + int(wire.Uint16(rest[8:]))
 		if end > len(rest) {

@@ -1,7 +1,9 @@
 package lanes
 
 import (
+	"cmp"
 	"context"
+	"slices"
 	"sync"
 	"time"
 
@@ -19,6 +21,22 @@ import (
 // A takeover waits for answers until so long after it asked. Its own requests to the store take about as long as a
 // standby waits, so a frozen peer costs that next to nothing. Any other node has only its peers to go by.
 const standbysWait, strangersWait = timing.Tick, timing.Hiccup
+
+// maxAsked bounds the handshakes of one takeover. With hundreds, the answers that matter would come too late.
+const maxAsked = 64
+
+// likeliest are the nodes to ask about a lane: those that own, follow or serve it, and then those that its readers are sent to.
+func likeliest(nodes []*format.Statement, id format.LaneID) []*format.Statement {
+	rank := func(m *format.Statement) uint64 {
+		owns := slices.ContainsFunc(m.Claims, func(c format.Claim) bool { return c.Lane == id })
+		if owns || m.Seat.Taken && m.Seat.Lane == id || slices.Contains(m.Warm, id) {
+			return 0
+		}
+		return format.Mix(m.ID, id)
+	}
+	nodes = slices.SortedFunc(slices.Values(nodes), func(a, b *format.Statement) int { return cmp.Compare(rank(a), rank(b)) })
+	return nodes[:min(len(nodes), maxAsked)]
+}
 
 // witnesses has how far each lane is known to be committed, from this node's followers and its peers' answers.
 type witnesses struct {

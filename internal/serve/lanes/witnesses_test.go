@@ -3,10 +3,12 @@ package lanes
 import (
 	"context"
 	"errors"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"driftlog/internal/cluster/routing"
 	"driftlog/internal/format"
 	"driftlog/internal/log/chain"
 )
@@ -54,5 +56,20 @@ func TestATakeoverHearsItsPeersAndWaitsLittleForThoseThatDoNotAnswer(t *testing.
 				t.Errorf("%s: later it knows of %v, and of %v in another lane", name, seen, other)
 			}
 		})
+	}
+}
+
+func TestOfHundredsATakeoverAsksThoseThatHaveHadToDoWithTheLane(t *testing.T) {
+	const lane = 7
+	nodes := make([]*format.Statement, 500)
+	for i := range nodes {
+		nodes[i] = &format.Statement{ID: format.NodeID(i + 1)}
+	}
+	nodes[0].Claims, nodes[1].Warm, nodes[2].Seat = []format.Claim{{Lane: lane}}, []format.LaneID{lane}, format.Seat{Taken: true, Lane: lane}
+	asked, readers := likeliest(nodes, lane), (&routing.View{Self: nodes[3], Nodes: nodes}).Lenders(lane)
+	for _, m := range append(readers, nodes[:3]...) {
+		if !slices.Contains(asked, m) || len(asked) != maxAsked {
+			t.Fatalf("it asks %d, and should ask %v", len(asked), m.ID)
+		}
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"driftlog/internal/audit"
 	"driftlog/internal/auth"
 	"driftlog/internal/catalog"
 	"driftlog/internal/cluster"
@@ -28,6 +29,7 @@ const (
 type Admin struct {
 	Catalog *catalog.Catalog
 	Cluster *cluster.Cluster
+	Clock   Clock
 	Logger  *slog.Logger
 	// Began is when the node first read the catalog, and FoundLanes how many lanes that had.
 	Began      time.Time
@@ -101,16 +103,13 @@ func (a *Admin) ConfigureTopic(ctx context.Context, id format.TopicID, edit func
 	return a.change(ctx, catalog.Configure(id, edit), dryRun)
 }
 
-func (a *Admin) DeleteTopic(ctx context.Context, id format.TopicID) error {
-	return a.change(ctx, catalog.Delete(id), false)
-}
-
 func (a *Admin) ConfigureCluster(ctx context.Context, edit func(map[string]string), dryRun bool) error {
 	return a.change(ctx, catalog.ConfigureCluster(edit), dryRun)
 }
 
 func (a *Admin) change(ctx context.Context, plan catalog.Plan, dryRun bool) error {
-	if a.hearWitnesses(ctx); dryRun {
+	a.hearWitnesses(ctx)
+	if plan = catalog.MadeBy(audit.ActorOf(ctx), plan); dryRun {
 		return a.Catalog.Check(ctx, plan)
 	}
 	err := a.Catalog.Change(ctx, plan)

@@ -19,6 +19,14 @@ func (t *Tracker) WriteVersion() format.Version {
 	return max(t.Catalog.Snapshot().WriteVersion(), format.Version(t.versionSeen.Load()))
 }
 
+// ShownVersion is the write version for clients and operators. A cluster whose catalog is still empty will begin at the newest.
+func (t *Tracker) ShownVersion() format.Version {
+	if t.Catalog.Snapshot().Slots() == 0 {
+		return format.Newest
+	}
+	return t.WriteVersion()
+}
+
 // NoteVersion is told the write version of each lane that the node takes.
 func (t *Tracker) NoteVersion(v format.Version) {
 	t.mu.Lock()

@@ -46,8 +46,8 @@ func (rt *Router) Lookup(ctx context.Context, lookups []lane.Lookup) {
 
 // moving reports whether a partition was on its way in either view, or between them. A move that was overdue is not waited for: the store has been asked.
 func moving(q *lane.Lookup, before, after *routing.View) bool {
-	was := before.Places[q.Partition]
-	is := after.Places[q.Partition]
+	was, _ := before.Places.Of(q.Partition)
+	is, _ := after.Places.Of(q.Partition)
 	return (was.Released || is.Released || was.Lane != is.Lane) && !(was.Released && before.Lane(was.Lane).Overdue)
 }
 

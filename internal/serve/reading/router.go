@@ -53,10 +53,10 @@ func (rt *Router) Owner(p format.Partition) *laneio.Lane {
 	return nil
 }
 
-// Read serves what is live before what is only in packs. The channel is closed when another call may give more.
-func (rt *Router) Read(ctx context.Context, reads []lane.Read, maxBytes int) <-chan struct{} {
+// Read serves what is live before what is only in packs. The watch says when another call may give more.
+func (rt *Router) Read(ctx context.Context, reads []lane.Read, maxBytes int) lane.Watch {
 	rt.Activity.Note()
-	changed, changedOrLoaded := rt.Lanes.Tail.Changed.Next(), rt.Lanes.Tail.ChangedOrLoaded.Next()
+	watch, changedOrLoaded := rt.Lanes.Tail.Watch(), rt.Lanes.Tail.ChangedOrLoaded.Next()
 	rt.readLive(ctx, reads, maxBytes)
 	cold := map[format.LaneID][]*lane.Read{}
 	for i := range reads {
@@ -66,11 +66,11 @@ func (rt *Router) Read(ctx context.Context, reads []lane.Read, maxBytes int) <-c
 		}
 	}
 	if len(cold) == 0 {
-		return changed
+		return watch
 	}
 	shareRoom(reads, cold, maxBytes, rt.Lanes.ReadCold)
 	rt.judgeFailures(ctx, cold)
-	return changedOrLoaded
+	return lane.Watch{Changed: changedOrLoaded}
 }
 
 // A source is what answers for a partition: a lane that this node owns, or else its replica of one.
@@ -111,6 +111,8 @@ func (rt *Router) readLive(ctx context.Context, reads []lane.Read, maxBytes int)
 			}
 			if r.Err == lane.ErrOutOfRange || from.owned != nil && (byOwner || nothingMore(r)) && needsConfirming(l, r, now, wokeAt) {
 				doubted[from] = append(doubted[from], r)
+			} else {
+				r.ByOwner = byOwner && !from.traced
 			}
 		}
 		reads = reads[count:]

@@ -15,6 +15,7 @@
 //	store.go    when it turns to the store, and how
 //	read.go     what readers are told
 //	set.go      a node's [Set] of them: which it keeps, and which have a feed
+//	room.go     how many it has memory for
 //	zones.go    who serves the readers that name a zone
 //	images.go   borrowing a stale lane's image from a peer
 //	turns.go    which one node reads a lane that is far past its checkpoint

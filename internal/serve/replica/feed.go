@@ -3,6 +3,7 @@ package replica
 import (
 	"errors"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"driftlog/internal/cluster/links"
@@ -30,10 +31,47 @@ type feeding struct {
 	assured time.Duration
 	// heard is when anything last came, and asOf what its last echo vouched for.
 	heard, asOf time.Duration
+	queue       queue
+}
+
+const (
+	// An echo that takes queueDelay more than the feed's quickest has waited, at the owner or on its link, where a put would too.
+	queueDelay = links.PingInterval / 5
+	// The store then stands in for the owner, which hides the queue. So each node tries again after its own number of pings, from
+	// leastSparedPings to mostSparedPings, and the owner's bytes rise by one lender's at a time.
+	leastSparedPings, mostSparedPings = 10, 40
+)
+
+// A queue is what a feed's echoes show of the way from its owner.
+type queue struct {
+	// quickest is the least round trip, and waited says that the last was queueDelay more.
+	quickest time.Duration
+	waited   bool
+	// seenAt is when there was last a queue.
+	seenAt time.Duration
+}
+
+// echoed takes two slow echoes in a row for a queue. One may only have been behind a large body.
+func (q *queue) echoed(now, roundTrip time.Duration) {
+	q.quickest = min(q.quickest, roundTrip)
+	waited := roundTrip-q.quickest >= queueDelay
+	if waited && q.waited {
+		q.seenAt = now
+	}
+	q.waited = waited
+}
+
+var noQueue = queue{quickest: lane.Never, seenAt: timing.LongAgo}
+
+func (q *queue) spares(now time.Duration, self format.NodeID) bool {
+	pings := leastSparedPings + self%(mostSparedPings-leastSparedPings)
+	return now-q.seenAt < time.Duration(pings)*links.PingInterval
 }
 
 // Opened says that there is a new feed, which owes no echo yet.
-func (r *Replica) Opened() { r.change(func() { r.feed.unanswered = lane.Never }) }
+func (r *Replica) Opened() {
+	r.change(func() { r.feed.unanswered, r.feed.queue = lane.Never, noQueue })
+}
 
 func (r *Replica) hasReaders(now time.Duration) bool { return r.readAt.age(now) < r.set.KeepUnused }
 
@@ -48,13 +86,18 @@ func (r *Replica) Ask(owner *format.Statement) feed.Ask {
 	}
 	standsBy := self.Seat.Taken && self.Seat.Lane == r.Lane &&
 		slices.ContainsFunc(owner.Claims, func(claim format.Claim) bool { return claim.Lane == r.Lane && claim.Standby == self.ID })
-	switch r.feed.unanswered = min(r.feed.unanswered, now); {
-	case now-r.feed.unanswered >= lateAge:
-	case feed.CrossesZones(self, owner):
-		if r.hasReaders(now) {
-			a.MaxBodyBytes = crossZoneBodyBytes
-		}
-	case r.hasReaders(now) || standsBy:
+	r.feed.unanswered = min(r.feed.unanswered, now)
+	late, far := now-r.feed.unanswered >= lateAge, format.CrossesZones(self.Zone, owner.Zone)
+	if !r.hasReaders(now) && (!standsBy || far) {
+		return a
+	}
+	// A node that owns another lane lends nothing, since its link is for its own puts.
+	a.Sharing = feed.Sharing{Borrows: true, Lends: !late && len(self.Claims) == 0, Zone: self.Zone, Spares: r.feed.queue.spares(now, self.ID)}
+	switch {
+	case late:
+	case far:
+		a.MaxBodyBytes = crossZoneBodyBytes
+	default:
 		a.MaxBodyBytes = format.MaxObjectBytes
 	}
 	return a
@@ -65,14 +108,17 @@ var errZombie = errors.New("the lane is in a later epoch than its feed")
 // Take takes the feed's next message. After an error that feed must not be used.
 func (r *Replica) Take(m *feed.Message) (err error) {
 	now, changed := r.set.shell.Now(), true
+	var runs []format.Run
 	switch m.Kind {
 	case feed.Image:
 		err = r.takeImage(m.Head)
 	case feed.Segment:
-		changed, err = r.takeSegment(now, m)
+		runs, changed, err = r.takeSegment(now, m)
 	}
 	if changed && m.Kind <= feed.Segment {
-		r.set.shell.Changed()
+		r.set.shell.Changed(r.Lane)
+	} else if len(runs) > 0 {
+		r.set.shell.Grew(runs)
 	}
 	latency := r.set.shell.StoreLatency()
 	r.change(func() {
@@ -90,7 +136,7 @@ func (r *Replica) Take(m *feed.Message) (err error) {
 	})
 	if m.Kind > feed.Segment {
 		if r.driver.Answered(); changed {
-			r.set.shell.Changed()
+			r.set.shell.Changed(r.Lane)
 			r.set.shell.Tend()
 		}
 	}
@@ -101,6 +147,7 @@ func (r *Replica) Take(m *feed.Message) (err error) {
 func (r *Replica) hear(now time.Duration, m *feed.Message, storeLatency time.Duration) {
 	switch r.feed.heard = now; m.Kind {
 	case feed.Echo:
+		r.feed.queue.echoed(now, now-time.Duration(m.Number))
 		r.feed.echoed = max(r.feed.echoed, time.Duration(m.Number))
 		r.feed.unanswered = r.feed.echoed + links.PingInterval
 		if m.Undecided() < feed.UnknownAge {
@@ -133,25 +180,41 @@ func (r *Replica) takeImage(lent []byte) error {
 	return err
 }
 
-func (r *Replica) takeSegment(now time.Duration, m *feed.Message) (changed bool, err error) {
+// takeSegment returns what it adds to the log, and whether it changes more than that.
+func (r *Replica) takeSegment(now time.Duration, m *feed.Message) (runs []format.Run, changed bool, err error) {
 	segment, err := format.DecodeSegment(m.Head)
 	if err != nil {
-		return false, err
+		return nil, false, err
 	}
 	load := fold.Load{Segment: format.LaneSlot{Lane: r.Lane, At: segment.At}, Class: store.Live}
 	for i := range segment.Runs {
 		load.Bytes += int64(segment.Runs[i].Bytes)
 	}
 	if len(m.Body) > 0 && int64(len(m.Body)) != load.Bytes {
-		return false, format.Damaged("a body of %d bytes for runs of %d", len(m.Body), load.Bytes)
+		return nil, false, format.Damaged("a body of %d bytes for runs of %d", len(m.Body), load.Bytes)
 	}
 	// The body comes first, or a reader might send to the store for it.
-	if len(m.Body) > 0 {
+	wakes := func() bool { return true }
+	switch {
+	case len(m.Body) > 0:
 		r.set.memory.Keep(load.Segment, m.Body)
-	} else if load.Bytes > 0 && r.hasReaders(now) && !segment.At.Before(r.log.Next()) {
+	case load.Bytes == 0:
+	case m.Lender.Node != 0:
+		// Readers would find nothing to read yet. So they are woken by the fold or by the loan, whichever ends last.
+		var ended atomic.Bool
+		wakes = func() bool { return ended.Swap(true) }
+		r.driver.Borrow(load, m.Lender, func() {
+			if wakes() {
+				r.set.shell.Grew(segment.Runs)
+			}
+		})
+	case r.hasReaders(now) && !segment.At.Before(r.log.Next()):
 		_ = r.set.memory.Load(load) // its readers will hear of a failure
 	}
 	fold.Strip(segment)
 	err = r.log.Fold(segment)
-	return err != nil || len(segment.Runs) > 0 || fold.ChangesHoldings(segment), err
+	if wakes() {
+		runs = segment.Runs
+	}
+	return runs, err != nil || fold.ChangesHoldings(segment), err
 }

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"driftlog/internal/batch/batchtest"
+	"driftlog/internal/cluster/links"
 	"driftlog/internal/cluster/routing"
 	"driftlog/internal/format"
 	"driftlog/internal/log/chain"
@@ -45,8 +46,16 @@ type rig struct {
 	fed    bool
 	// looks have begun, and have not been run.
 	looks []Look
+	// loans have been asked of mates, and woken counts the runs whose readers have been woken.
+	loans []loan
+	woken int
 	// meanwhile is what happens while a question waits.
 	meanwhile func()
+}
+
+type loan struct {
+	fold.Load
+	done func()
 }
 
 func newRig(t testing.TB) *rig {
@@ -64,12 +73,16 @@ func (g rigged) SetFed(_ format.LaneID, fed bool) { g.fed = fed }
 func (g rigged) Drive(*Replica) Driver            { return g }
 func (g rigged) Look(look Look)                   { g.looks = append(g.looks, look) }
 func (rigged) StoreLatency() time.Duration        { return 150 * ms }
-func (rigged) Changed()                           {}
+func (rigged) Changed(format.LaneID)              {}
+func (g rigged) Grew(runs []format.Run)           { g.woken += len(runs) }
 func (rigged) Tend()                              {}
 func (rigged) Follow(bool)                        {}
 func (rigged) Interrupt()                         {}
 func (rigged) Ask()                               {}
-func (rigged) Answered()                          {}
+func (g rigged) Borrow(load fold.Load, _ feed.Lender, done func()) {
+	g.loans = append(g.loans, loan{load, done})
+}
+func (rigged) Answered() {}
 
 func (g rigged) InspectOwned(_ format.LaneID, f func(*fold.State)) {
 	if g.owned != nil {
@@ -123,7 +136,7 @@ func (s *scene) connect() {
 func (s *scene) commit(segment *format.Segment, body []byte) (withheld bool) {
 	segment.At = s.state.Next
 	s.must(s.state.Apply(segment))
-	return s.supply.Committed(s.now, lane.Commit{Segment: segment, Head: segment.Head(), Body: body}, &s.budget)
+	return feed.Deal(s.now, lane.Commit{Segment: segment, Head: segment.Head(), Body: body}, []*feed.Supply{s.supply}, &s.budget) > 0
 }
 
 // append commits a body that stands for one event.
@@ -141,7 +154,7 @@ func (s *scene) appendEvent() []byte {
 func (s *scene) ask() (_ feed.Ask, confirm bool) {
 	ask, err := feed.ReadAsk(bytes.NewReader(s.replica.Ask(s.owner).Encode()))
 	s.must(err)
-	return ask, s.supply.Asked(ask, s.undecided)
+	return ask, s.supply.Asked(s.now, ask, s.undecided)
 }
 
 func (s *scene) take(m feed.Message) error {
@@ -437,4 +450,44 @@ func FuzzAFeedCannotCrashAReplica(f *testing.F) {
 		_ = s.replica.Take(&feed.Message{Kind: feed.Kind(kind), Number: number, Head: head, Body: body})
 		s.read(0, 0)
 	})
+}
+
+func TestReadersAreWokenForABorrowedBodyOnlyOnceItHasCome(t *testing.T) {
+	s := newScene(t)
+	s.read(0, 0)
+	s.supply.To = 3 // so the lender is another node
+	s.ping()
+	s.append(make([]byte, 100_000))
+	m, _ := s.supply.Next()
+	m.Body, s.woken = nil, 0
+	if s.must(s.take(m)); len(s.loans) != 1 || s.loans[0].Bytes != 100_000 || len(s.memory.loads) > 0 || s.woken > 0 {
+		t.Fatalf("loans %v, loads %v, %d woken", s.loans, s.memory.loads, s.woken)
+	}
+	if s.loans[0].done(); s.woken != 1 {
+		t.Errorf("%d are woken", s.woken)
+	}
+}
+
+func TestAReplicaSparesItsOwnerWhileEchoesQueue(t *testing.T) {
+	const distance = 2 * queueDelay
+	s := newScene(t)
+	s.read(0, 0)
+	s.replica.Opened()
+	spares := func(roundTrip time.Duration) bool {
+		s.ask()
+		s.now += roundTrip
+		s.deliver()
+		return s.replica.Ask(s.owner).Sharing.Spares
+	}
+	for i, roundTrip := range []time.Duration{distance, distance, distance, distance + queueDelay, distance, distance + queueDelay} {
+		if spares(roundTrip) {
+			t.Fatalf("it spares the owner after echo %d", i)
+		}
+	}
+	if !spares(distance + queueDelay) {
+		t.Fatal("it goes on taking bodies")
+	}
+	if s.now += mostSparedPings * links.PingInterval; spares(distance) {
+		t.Error("it never tries again")
+	}
 }

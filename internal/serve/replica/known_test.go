@@ -40,7 +40,7 @@ func TestAMemberDoesNotDenyAnEventThatAnotherNodeServed600MillisecondsAgo(t *tes
 
 		var owner feed.Supply
 		s.now = latency
-		owner.Asked(feed.Ask{Ping: s.now}, s.now)
+		owner.Asked(s.now, feed.Ask{Ping: s.now}, s.now)
 		echo, _ := owner.Next()
 		s.must(member.Take(&echo))
 		var denied time.Duration
@@ -63,7 +63,7 @@ func TestOnAStoreThatIsSlowForAllAMemberHasItsReadersWaitAndDoesNotLook(t *testi
 	member, asked := s.feed(), 5*time.Second
 	var owner feed.Supply
 	for s.now = asked; s.now <= asked+latency; s.now += 100 * ms {
-		owner.Asked(feed.Ask{Ping: s.now}, latency)
+		owner.Asked(s.now, feed.Ask{Ping: s.now}, latency)
 		echo, _ := owner.Next()
 		s.must(member.Take(&echo))
 		reads := []lane.Read{{Partition: events, Offset: s.end(), Waited: s.now - asked}}

@@ -33,8 +33,9 @@ type Shell interface {
 	InspectOwned(format.LaneID, func(*fold.State))
 	// Drive takes a new replica.
 	Drive(*Replica) Driver
-	// Changed wakes the fetches that wait, and Tend has [Set.Tend] called soon.
-	Changed()
+	// Changed wakes the fetches that may wait for a lane's replica, and Grew only those that wait for some runs. Tend has [Set.Tend] called soon.
+	Changed(format.LaneID)
+	Grew([]format.Run)
 	Tend()
 	// SetFed is [cluster.Core.SetFed].
 	SetFed(format.LaneID, bool)
@@ -50,6 +51,10 @@ type Memory interface {
 type Set struct {
 	// KeepUnused may be changed before the first use.
 	KeepUnused time.Duration
+	// Invited may be set then too. It reports whether a door has led a lane's clients here, as it does if it can reach no better node.
+	Invited func(format.LaneID) bool
+	// Room may be set then too.
+	Room Room
 
 	shell      Shell
 	memory     Memory
@@ -140,6 +145,9 @@ func (s *Set) follow(id format.LaneID) *Replica {
 		return nil
 	}
 	r := s.use(id)
+	if !s.reserve(r) {
+		return nil
+	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if r.followedAt.set(now); !r.following.Load() && s.hasRoom(zones, id) {
@@ -158,7 +166,7 @@ func (s *Set) hasRoom(zones *Zones, id format.LaneID) bool {
 			guests++
 		}
 	}
-	return zones.Meant(id) || guests < maxGuestFeeds
+	return zones.Meant(id) || guests < maxGuestFeeds || s.Invited != nil && s.Invited(id)
 }
 
 // Ahead reports whether this node owns a lane, and its replica has more: puts that have landed and
@@ -179,6 +187,13 @@ func (s *Set) Reached(id format.LaneID) format.Position {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return s.reached(id)
+}
+
+// noteReached is for a state that there was no room to keep.
+func (s *Set) noteReached(id format.LaneID, next format.Position) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.dropped[id] = format.Later(s.reached(id), next)
 }
 
 func (s *Set) reached(id format.LaneID) format.Position {
@@ -213,9 +228,12 @@ func (s *Set) Lend(id format.LaneID, maxAge time.Duration) []byte {
 
 // Borrow has a lane's replica go on at once from what another node has lent, and not read the slots that this has.
 func (s *Set) Borrow(id format.LaneID, lent []byte) error {
+	r := s.use(id)
+	if !s.reserve(r) {
+		return ErrNoRoom
+	}
 	bare, err := fold.Borrow(id, lent)
 	if err == nil {
-		r := s.use(id)
 		r.log.Offer(bare)
 		r.driver.Interrupt()
 	}
@@ -254,6 +272,7 @@ func (s *Set) tend(r *Replica, now time.Duration, view *routing.View) {
 	if dropped {
 		s.dropped[r.Lane] = s.reached(r.Lane)
 		s.put(r.Lane, nil)
+		s.release(r)
 	}
 	s.mu.Unlock()
 
@@ -268,7 +287,7 @@ func (s *Set) tend(r *Replica, now time.Duration, view *routing.View) {
 	}
 	if stands != r.told {
 		r.told = stands
-		s.shell.Changed()
+		s.shell.Changed(r.Lane)
 	}
 }
 

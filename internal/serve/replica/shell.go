@@ -8,6 +8,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"driftlog/internal/admission"
 	"driftlog/internal/cluster"
 	"driftlog/internal/cluster/routing"
 	"driftlog/internal/format"
@@ -34,7 +35,11 @@ type Config struct {
 	Needed func(context.Context, format.LaneID) (format.Position, error)
 	// MaxLeaps may run at once. Half of them stay free for readers.
 	MaxLeaps int
+	// Loads is charged while a lane's state is decoded. It may be nil.
+	Loads    *admission.Account
+	Room     Room
 	Feeds    *feed.Metrics
+	Mates    *feed.Mates
 	Registry prometheus.Registerer
 }
 
@@ -56,7 +61,8 @@ func New(config Config) *Replicas {
 	rs := &Replicas{config: config, wake: make(chan struct{}, 1), leaps: make(chan struct{}, config.MaxLeaps)}
 	rs.Set = NewSet(shell{rs}, config.Lanes.Tail, max(1, config.MaxLeaps/2))
 	rs.Set.needed = config.Needed
-	rs.ctx, rs.stop = context.WithCancel(context.Background())
+	rs.Room = config.Room
+	rs.ctx, rs.stop = context.WithCancel(admission.WithAccount(context.Background(), config.Loads))
 	with := promauto.With(config.Registry)
 	rs.looks = with.NewCounter(prometheus.CounterOpts{
 		Name: "driftlog_mirror_looks_total", Help: "Looks at a lane in the store, for readers whose feed is late or missing, or while its checkpoints fail.",
@@ -134,8 +140,17 @@ func (s shell) View() *routing.View { return s.rs.config.Cluster.View() }
 
 // StoreLatency leaves out puts. Slow ones must not pass for usual, since they may land long before their owner hears of it.
 func (s shell) StoreLatency() time.Duration { return s.rs.config.Lanes.Store.Health().ReadLatency }
-func (s shell) Changed()                    { s.rs.config.Lanes.Tail.Changed.Raise() }
+func (s shell) Grew(runs []format.Run)      { s.rs.config.Lanes.Tail.Wake(runs) }
 func (s shell) Tend()                       { ring(s.rs.wake) }
+
+// Changed may mean that a replica has come ahead of the lane's owner here, and must serve its readers.
+func (s shell) Changed(id format.LaneID) {
+	if tail := s.rs.config.Lanes.Tail; s.rs.config.Owned(id) != nil {
+		tail.WakeAll()
+	} else {
+		tail.WakeUnowned()
+	}
+}
 
 func (s shell) Drive(r *Replica) Driver {
 	r.cold = &coldRead{Replicas: s.rs, lane: r.Lane}
@@ -181,6 +196,10 @@ func (d *liveDriver) Follow(on bool) {
 	ctx, d.hangUp = context.WithCancel(d.ctx)
 	link := feed.Link{Lane: d.replica.Lane, Cluster: d.config.Cluster, Receiver: d.replica, AskNow: d.askNow, Metrics: d.config.Feeds, Logger: d.config.Lanes.Logger}
 	go link.Run(ctx)
+}
+
+func (d *liveDriver) Borrow(load fold.Load, from feed.Lender, done func()) {
+	d.config.Mates.Borrow(d.ctx, load, from, shell{d.Replicas}.StoreLatency(), done)
 }
 
 func (d *liveDriver) Await(ctx context.Context, timeout time.Duration, holds func() bool) bool {

@@ -105,9 +105,11 @@ func (r *Replica) Look(ctx context.Context, client store.Client, look Look) erro
 		look.Leap = false // it lacks only its own puts
 	})
 	more, err := false, error(nil)
-	if look.Leap {
+	if !r.set.reserve(r) {
+		err = ErrNoRoom
+	} else if look.Leap {
 		more, err = r.log.Leap(ctx, client, r.cold)
-		shell.Changed()
+		shell.Changed(r.Lane)
 	}
 	if err == nil && r.set.needed != nil {
 		var needed format.Position
@@ -116,7 +118,7 @@ func (r *Replica) Look(ctx context.Context, client store.Client, look Look) erro
 	}
 	began, ticket := shell.Now(), int64(0)
 	if r.change(func() { ticket = r.ticket }); err == nil && !more {
-		err = r.log.Confirm(ctx, client, look.Slots, shell.Changed)
+		err = r.log.Confirm(ctx, client, look.Slots, func() { shell.Changed(r.Lane) })
 	}
 	r.change(func() {
 		l := &r.looks
@@ -134,7 +136,7 @@ func (r *Replica) Look(ctx context.Context, client store.Client, look Look) erro
 		}
 	})
 	r.driver.Answered()
-	shell.Changed()
+	shell.Changed(r.Lane)
 	r.consider()
 	return err
 }

@@ -16,7 +16,7 @@ import (
 
 	"driftlog/internal/store"
 	"driftlog/internal/store/driver"
-	"driftlog/internal/store/s3"
+	"driftlog/internal/store/remote"
 	"driftlog/internal/tools/localstore"
 )
 
@@ -191,7 +191,7 @@ func TestTheProofFindsOutWhatAStoreMakesOfChecksums(t *testing.T) {
 			must(t, driver.Prove(t.Context(), b))
 			wantListing(t, b, "", "", 1)
 			must(t, b.Put(t.Context(), "key", body("x")))
-			if checked := b.(s3.Checker).ChecksBodies(); sent.Load() != c.sent || checked != c.checked {
+			if checked := b.(remote.Checker).ChecksBodies(); sent.Load() != c.sent || checked != c.checked {
 				t.Errorf("a checksum is sent: %v, and checked: %v", sent.Load(), checked)
 			}
 		})

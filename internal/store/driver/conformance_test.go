@@ -56,6 +56,7 @@ func conform(t *testing.T, empty func(*testing.T) store.Bucket) {
 		"a body is its parts in order":                 partsAreJoined,
 		"listings are in key order":                    listingsAreSorted,
 		"a listing may be longer than a page":          listingsSpanPages,
+		"a key may have any character":                 keysAreEscaped,
 		"a deleted key is free again":                  deletingFreesKeys,
 		"objects are dated by the store's clock":       objectsAreDated,
 		"the proof passes and leaves nothing":          proofPasses,
@@ -164,6 +165,18 @@ func listingsSpanPages(t *testing.T, b store.Bucket) {
 	wantListing(t, b, "many/", "", len(keys)-1, keys[:len(keys)-1]...)
 	must(t, b.Delete(t.Context(), keys[:store.MaxDeleteKeys]))
 	wantListing(t, b, "many/", "", len(keys), keys[store.MaxDeleteKeys:]...)
+}
+
+// The prefix is the operator's to choose.
+func keysAreEscaped(t *testing.T, b store.Bucket) {
+	const first, second = "a b+c%41&d=?#é/1", "a b+c%41&d=?#é/2"
+	for _, key := range []string{first, second} {
+		must(t, b.PutIfAbsent(t.Context(), key, body(key)))
+		wantObject(t, b, key, store.Range{}, key)
+	}
+	wantListing(t, b, "a b+c%41&", first, 100, second)
+	must(t, b.Delete(t.Context(), []string{second}))
+	wantListing(t, b, "", "", 100, first)
 }
 
 func deletingFreesKeys(t *testing.T, b store.Bucket) {

@@ -12,6 +12,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"driftlog/internal/store"
+	"driftlog/internal/store/remote"
 	"driftlog/internal/timing"
 )
 
@@ -50,6 +51,7 @@ type Driver struct {
 	clock          awakeClock
 	resender       resender
 	ration         ration
+	puts           store.PutMeter
 	scheduler      scheduler[*job]
 	dispatchTimer  *time.Timer
 	silences       [directions]silence
@@ -57,6 +59,7 @@ type Driver struct {
 	claims         int64
 	lastClaim      time.Duration
 	lingeringBytes int64
+	limitsKeys     bool
 	reachedAt      time.Time
 	undecided      [classes]map[*job]struct{}
 	nextComplaint  [classes][store.Delete + 1]instant
@@ -180,17 +183,18 @@ func (d *Driver) Forwarded(took time.Duration) {
 // Health is cheap enough to ask on every tick.
 func (d *Driver) Health() (h store.Health) {
 	d.locked(func(now instant) {
-		h.Straggling, h.Throttling = d.resender.stragglingFor > 0, now < d.resender.twinsFrom
-		h.Rationed = d.ration.holds(now)
+		h.Puts, h.Throttling = d.puts.Profile(), now < d.resender.twinsFrom
+		h.Rationed, h.Refused = d.ration.holds(now), d.ration.refused
 		h.Latency, h.Reached = cmp.Or(d.smallLatency.high, assumedLatency), d.reachedAt
 		h.ReadLatency = min(h.Latency, d.resender.latencies[reading].high(0))
+		h.LimitsKeys = d.limitsKeys
 		h.LatestLatency = d.smallLatency.latest()
 		h.Claims, h.LastClaim, h.Moved = d.claims, d.lastClaim, d.moved.Load()
 		h.Attempts, h.Lost = d.attempts.Load(), d.lost.Load()
 		for dir := range directions {
-			h.Silence = max(h.Silence, d.silences[dir].length(d.clock))
+			h.Silence = max(h.Silence, d.silences[dir].unexcused(d.clock))
 		}
-		if silence := d.silences[reading].length(d.clock); silence >= minSilence {
+		if silence := d.silences[reading].unexcused(d.clock); silence >= minSilence {
 			h.ReadSilence = silence
 		}
 	})
@@ -221,16 +225,17 @@ func (d *Driver) exchange(ctx context.Context, r store.Request, a *attempt) stor
 		d.attempts.Add(1)
 		defer time.AfterFunc(lostAttempt.AtLeast, func() { d.lost.Add(1) }).Stop()
 	}
+	var trip remote.Trip
 	asked := time.Now()
-	answer := ask(ctx, d.objects(), r)
+	answer := ask(remote.WithTrip(ctx, &trip), d.objects(), r)
 	if store.Decisive(answer.Err) {
 		d.moved.Add(store.BodyBytes(r.Body) + int64(len(answer.Data)))
 	}
 	var took time.Duration
 	d.locked(func(now instant) {
 		sent := a.sent + a.tap.held()
-		took = now - sent
-		d.learn(now, unanswered{op: r.Op, class: r.Class, size: a.size, sent: sent, outrunAt: a.outrunAt}, answer.Err)
+		took, a.answeredAt = now-sent, now
+		d.learn(now, unanswered{op: r.Op, class: r.Class, size: a.size, sent: sent}, trip.Within(took), answer.Err)
 		if store.Decisive(answer.Err) && asked.After(d.reachedAt) {
 			d.reachedAt = asked
 		}
@@ -239,8 +244,12 @@ func (d *Driver) exchange(ctx context.Context, r store.Request, a *attempt) stor
 	return answer
 }
 
-// learn is called with the lock held.
-func (d *Driver) learn(now instant, a unanswered, err error) {
+// learn is called with the lock held. It takes the part of the attempt's time that was not this node's own.
+func (d *Driver) learn(now instant, a unanswered, trip time.Duration, err error) {
+	if errors.Is(err, store.ErrKeyBusy) { // the store is there, and has room for other keys
+		d.limitsKeys = true
+		d.silences[writing].refused(d.clock)
+	}
 	throttled := errors.Is(err, store.ErrThrottled)
 	if !throttled && !store.Decisive(err) {
 		return
@@ -253,11 +262,12 @@ func (d *Driver) learn(now instant, a unanswered, err error) {
 	}
 	if throttled {
 		d.resender.throttled(now)
+		d.silences[directionOf(a.op)].refused(d.clock)
 		return
 	}
 	d.resender.answered(now, a)
 	if bandOf(a.size) == 0 {
-		d.smallLatency.add(now - a.sent)
+		d.smallLatency.add(trip)
 	}
 	if a.op == store.Claim && err == nil && (a.class == store.Flush || a.class == store.Live) {
 		d.claims, d.lastClaim = d.claims+1, now-a.sent
@@ -267,6 +277,7 @@ func (d *Driver) learn(now instant, a unanswered, err error) {
 	}
 	if a.class == store.Flush && a.op == store.Claim {
 		d.scheduler.window.flushed(a.sent)
+		d.puts.Answered(now - a.sent)
 	}
 }
 

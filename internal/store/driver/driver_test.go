@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	mathrand "math/rand/v2"
 	"slices"
 	"strings"
 	"testing"
@@ -148,20 +149,34 @@ func TestATwinRescuesALateClaim(t *testing.T) {
 	}
 }
 
-func TestTheStoreCountsAsStragglingForAWhileAfterAStraggler(t *testing.T) {
-	inRig(t, driver.DriverOptions{}, func(r rig) {
-		r.bucket.first(store.Claim, fate{before: time.Second})
-		r.wantWon(r.flush(1)...)
-		time.Sleep(time.Second)
-		if !r.driver.Health().Straggling {
-			t.Error("the straggler went unnoticed")
-		}
-		r.bucket.heal()
-		r.wantWon(r.flush(400)...)
-		if r.driver.Health().Straggling {
-			t.Error("the store still counts as straggling")
-		}
-	})
+func TestCopiesAreWorthWhatTheyGain(t *testing.T) {
+	spread := func(n int) time.Duration {
+		return time.Duration(mathrand.New(mathrand.NewPCG(1, uint64(n)*0x9e3779b97f4a7c15)).Int64N(int64(roundTrip)))
+	}
+	for name, c := range map[string]struct {
+		fateOf      func(nth int) fate
+		least, most float64
+	}{
+		"independent": {func(nth int) fate { return fate{before: spread(nth)} }, 0.75, 1},
+		"together":    {func(nth int) fate { return fate{before: spread(nth / 3)} }, 0, 0.1},
+	} {
+		inRig(t, driver.DriverOptions{Twins: store.TwinsNone}, func(r rig) {
+			r.bucket.script(func(op store.Op, nth int) fate {
+				if op != store.Claim {
+					return fate{}
+				}
+				return c.fateOf(nth)
+			})
+			for range 500 {
+				request := claim(rand.Text())
+				request.Twins = 2
+				r.wantWon(r.driver.Start(r.Context(), request))
+			}
+			if worth := r.driver.Health().Puts.CopyWorth; worth < c.least || worth > c.most {
+				r.Errorf("%s: a copy is worth %.2f", name, worth)
+			}
+		})
+	}
 }
 
 func TestAPairedClaimIsWonInOneRoundTripThoughOnePutHangs(t *testing.T) {
@@ -174,28 +189,56 @@ func TestAPairedClaimIsWonInOneRoundTripThoughOnePutHangs(t *testing.T) {
 	})
 }
 
-func TestAStallOfTheWholeStoreIsNotStraggling(t *testing.T) {
+func TestRefusalsAreNoSilenceUntilTheyHaveLasted(t *testing.T) {
 	inRig(t, driver.DriverOptions{}, func(r rig) {
-		r.bucket.script(func(store.Op, int) fate { return fate{before: time.Second} })
-		r.wantWon(r.flush(50)...)
+		r.bucket.script(func(store.Op, int) fate { return fate{refusal: store.ErrThrottled} })
+		refused := r.flush(1)
 		time.Sleep(2 * time.Second)
-		if r.driver.Health().Straggling {
-			t.Error("the store counts as straggling")
+		if h := r.driver.Health(); h.Silence > 0 || !h.Throttling {
+			r.Errorf("after two seconds, health is %+v", h)
 		}
+		time.Sleep(time.Second)
+		if silence := r.driver.Health().Silence; silence < 3*time.Second {
+			r.Errorf("after three seconds of nothing but refusals, the silence is %v", silence)
+		}
+		r.bucket.heal()
+		r.wantWon(refused...)
 	})
 }
 
-// The way to one of the store's machines is full. Other keys are answered meanwhile, but a twin goes the same way.
-func TestAQueueThatHoldsTwinsUpTooIsNotStraggling(t *testing.T) {
+func TestOtherRequestsGiveWayToSlotsWhileTheStoreRefusesThem(t *testing.T) {
 	inRig(t, driver.DriverOptions{}, func(r rig) {
-		r.bucket.queueKey("queued", time.Now().Add(time.Second))
-		queued := r.driver.Start(r.Context(), claim("queued"))
-		r.wantWon(append(r.flush(40), queued)...)
-		time.Sleep(time.Second)
-		if r.driver.Health().Straggling {
-			t.Error("the store counts as straggling")
-		}
+		r.bucket.script(func(store.Op, int) fate { return fate{refusal: store.ErrThrottled} })
+		look := r.driver.Start(r.Context(), store.Request{Op: store.Get, Class: store.Live, Key: "next"})
+		time.Sleep(10 * time.Second)
+		r.wantAttempts(store.Get, 30, 50) // while there is no slot to give way to
+		slot := r.flush(1)
+		time.Sleep(5 * time.Second)
+		r.bucket.script(func(store.Op, int) fate { return fate{refusal: store.ErrThrottled} })
+		time.Sleep(10 * time.Second)
+		r.wantAttempts(store.Claim, 30, 50)
+		r.wantAttempts(store.Get, 8, 17)
+		r.bucket.heal()
+		r.wantWon(slot...)
+		look.Wait()
 	})
+}
+
+func TestAnUrgentClaimAndItsReadBackLeaveWithTwinsIfThePolicyAllows(t *testing.T) {
+	for policy, attempts := range map[store.TwinPolicy]int{store.TwinsAuto: 3, store.TwinsLate: 1} {
+		inRig(t, driver.DriverOptions{Twins: policy}, func(r rig) {
+			r.wantWon(r.driver.Start(r.Context(), claim("slot")))
+			r.bucket.heal()
+			seal := claim("slot")
+			seal.Urgent = true
+			if got := store.Do(r.Context(), r.driver, seal); got.Won || got.Err != nil {
+				r.Errorf("got %+v", got)
+			}
+			synctest.Wait()
+			r.wantAttempts(store.Claim, attempts, attempts)
+			r.wantAttempts(store.Get, attempts, attempts)
+		})
+	}
 }
 
 func TestTwinsStopWhenTheStoreThrottles(t *testing.T) {

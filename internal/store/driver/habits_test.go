@@ -17,7 +17,7 @@ import (
 
 	"driftlog/internal/store"
 	"driftlog/internal/store/driver"
-	"driftlog/internal/store/s3"
+	"driftlog/internal/store/remote"
 	"driftlog/internal/tools/localstore"
 )
 
@@ -128,7 +128,7 @@ func TestStrayRefusalsLeaveChecksumsOn(t *testing.T) {
 			}
 			local.ServeHTTP(w, r)
 		}))
-		if must(t, driver.Prove(t.Context(), b)); !b.(s3.Checker).ChecksBodies() {
+		if must(t, driver.Prove(t.Context(), b)); !b.(remote.Checker).ChecksBodies() {
 			t.Errorf("checksums are off after %d refusals", strays)
 		}
 	}

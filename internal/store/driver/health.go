@@ -53,6 +53,8 @@ type silence struct {
 	// unbroken is the silence that the last request left behind, at idleSince.
 	unbroken  time.Duration
 	idleSince time.Time
+	// excusedUntil follows the last refusal.
+	excusedUntil instant
 }
 
 func (s *silence) begin(c awakeClock) {
@@ -61,6 +63,20 @@ func (s *silence) begin(c awakeClock) {
 }
 
 func (s *silence) answered(c awakeClock) { s.since, s.unbroken = c.now, 0 }
+
+func (s *silence) refused(c awakeClock) { s.excuse(c.now + easeTime) }
+
+func (s *silence) excuse(until instant) { s.excusedUntil = max(s.excusedUntil, until) }
+
+// unexcused is the length, but none while the store answers with refusals. An alert would only ask more of it, and no other
+// node would fare better. A store that goes on refusing everything is as good as gone, and its whole silence counts.
+func (s *silence) unexcused(c awakeClock) time.Duration {
+	length := s.length(c)
+	if c.now < s.excusedUntil && length < store.GiveUp.Plus {
+		return 0
+	}
+	return length
+}
 
 func (s *silence) end(c awakeClock) {
 	s.unbroken, s.idleSince = s.length(c), c.wall

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -14,9 +13,11 @@ import (
 )
 
 const (
-	// A request has at most this many attempts under way. To make room for another, the second
+	// A request has at most this many attempts under way, beside the twins that left with its first. To make room for another, the second
 	// oldest is dropped: the oldest stays, in case the store is merely slow.
 	maxAttempts = 4
+	// urgentTwins take a round trip from 90 ms to 55 at the median, on a store of 30 to 150 ms.
+	urgentTwins = 2
 	// Even the oldest is dropped in the end.
 	maxAttemptAge         = 2 * time.Minute
 	slowestBytesPerSecond = 100e3
@@ -51,6 +52,9 @@ type job struct {
 	// tap is for its first attempt. It may be nil.
 	tap     *tap
 	winners winners
+	// room is how many attempts it may have beyond maxAttempts.
+	room   int
+	digest remote.Digest
 	// firstSent is set once resent[needed] is.
 	firstSent instant
 
@@ -59,7 +63,11 @@ type job struct {
 	awaited  *attempt
 	retryAt  instant
 	failures int
+	refused  bool // the last of those was a 503
 	resent   [reasons]int
+	// neededAt is when it last sent an attempt that was no twin. overlaps counts the 409s since.
+	neededAt instant
+	overlaps int
 	// lastErr and the copy of the Call's keys are changed only with the Driver's lock held, since others read them.
 	lastErr error
 	key     string
@@ -69,17 +77,17 @@ type job struct {
 }
 
 type attempt struct {
-	kind     store.Attempt
-	step     int
-	op       store.Op
-	size     int64
-	sent     instant
-	previous instant
-	tap      *tap
-	ended    context.Context // done once it is answered or cancelled
-	cancel   context.CancelFunc
-	answer   store.Answer
-	outrunAt instant // guarded by the Driver's lock
+	kind       store.Attempt
+	step       int
+	op         store.Op
+	size       int64
+	sent       instant
+	previous   instant
+	tap        *tap
+	ended      context.Context // done once it is answered or cancelled
+	cancel     context.CancelFunc
+	answer     store.Answer
+	answeredAt instant
 	// movedAt is when its motion was last seen.
 	motion  remote.Motion
 	movedAt instant
@@ -132,6 +140,9 @@ func (f *job) run(ctx context.Context) store.Result {
 		select {
 		case a := <-f.answers:
 			if result, decided := f.observe(a); decided {
+				if result.Won && f.call.Class == store.Flush {
+					f.driver.locked(func(instant) { f.driver.puts.Won(f.call.Twins, a.answeredAt-f.firstSent) })
+				}
 				f.letLinger()
 				return result
 			}
@@ -203,13 +214,39 @@ func (f *job) sendNext() time.Duration {
 		})
 	default:
 		f.send(now, needed)
-		if f.resent[needed] == 1 {
-			for range f.call.Twins {
-				f.launch(now, f.call.Next(), twin)
-			}
+		for range f.twinsAtOnce() {
+			f.launch(now, f.call.Next(), atOnce)
 		}
 	}
 	return f.step()
+}
+
+// twinsAtOnce is for the attempt that has just been sent.
+func (f *job) twinsAtOnce() (twins int) {
+	first := f.resent[needed] == 1
+	if first {
+		twins = f.call.Twins
+	}
+	if d := f.driver; f.call.Urgent && (first || f.resent[needed] == 2 && f.call.Next() == store.ReadBack) {
+		d.locked(func(now instant) {
+			worthwhile := d.smallLatency.high > store.Late.AtLeast
+			if worthwhile && d.resender.policy.AtOnce() && now >= d.resender.twinsFrom && !d.ration.holds(now) {
+				twins = urgentTwins
+			}
+		})
+	}
+	if f.call.Rank == store.Takeover {
+		f.driver.locked(func(now instant) {
+			if f.presses(now) {
+				twins = urgentTwins
+			}
+		})
+	}
+	if twins > 0 && f.putsIfAbsent() && f.driver.claimsAlone() {
+		twins, f.call.Twins = 0, 0
+	}
+	f.room += twins
+	return twins
 }
 
 // resend does not queue for a turn, since the first attempt had one, but it is charged for it.
@@ -254,7 +291,9 @@ func (f *job) send(now instant, why reason) {
 	if f.resent[needed] == 0 {
 		f.firstSent = now
 	}
-	f.resent[why]++
+	if f.resent[why]++; why == needed {
+		f.neededAt, f.overlaps = now, 0
+	}
 	if why == scout && now-f.attempts[0].sent >= lostAttempt.AtLeast {
 		f.driver.distrustConnections()
 	}
@@ -281,11 +320,12 @@ func (f *job) launch(now instant, kind store.Attempt, why reason) *attempt {
 		f.driver.metrics.twins.WithLabelValues(r.Op.String(), r.Class.String(), why.String()).Inc()
 	}
 	// Not the caller's context, which usually ends with the decision: see letLinger.
-	ctx, cancel := context.WithCancel(context.Background())
+	ctx, cancel := context.WithCancel(remote.WithDigest(context.Background(), &f.digest))
 	a := &attempt{kind: kind, step: f.call.Step(), op: r.Op, size: r.Size(), sent: now, ended: ctx, cancel: cancel}
 	a.tap, f.tap = f.tap, nil
 	f.attempts = append(f.attempts, a)
 	go func() {
+		growStack(0)
 		a.answer = f.driver.exchange(remote.WithMotion(withTap(ctx, a.tap), &a.motion), r, a)
 		cancel()
 		if f.winners.note(asked, kind, a.answer) && f.driver.wonTwice != nil {
@@ -300,7 +340,7 @@ func (f *job) launch(now instant, kind store.Attempt, why reason) *attempt {
 }
 
 func (f *job) makeRoom(now instant) {
-	if len(f.attempts) < maxAttempts {
+	if len(f.attempts) < maxAttempts+f.room {
 		return
 	}
 	dropped := f.attempts[1]
@@ -327,13 +367,16 @@ func (f *job) observe(a *attempt) (store.Result, bool) {
 	if err := a.answer.Err; !store.Decisive(err) && !errors.Is(err, context.Canceled) {
 		f.driver.locked(func(instant) { f.lastErr = err })
 	}
+	if errors.Is(a.answer.Err, store.ErrOverlap) && f.awaitRival(a) {
+		return store.Result{}, false
+	}
 	switch next := f.call.Next(); {
 	case a.step != f.call.Step():
 		f.takeNextStep()
 	case next == store.ReadBack && wanted == store.Send:
 		f.awaited, f.retryAt = nil, 0
 	case a == f.awaited || next != wanted:
-		f.awaited, f.retryAt = nil, f.driver.now()+backoff(f.failures)
+		f.awaited, f.retryAt = nil, f.driver.now()+f.backoff(a)
 		f.failures++
 	}
 	return store.Result{}, false
@@ -348,24 +391,12 @@ func (f *job) takeNextStep() {
 	})
 }
 
-// backoff is the wait after a failure that had so many before it.
-func backoff(failures int) time.Duration {
-	if failures == 0 {
-		return 0
-	}
-	longest := MaxBackoff >> max(maxDoublings-failures, 0)
-	return longest/2 + rand.N(longest/2)
-}
-
 // letLinger leaves the attempts that lost to finish by themselves, if there is room for them.
 func (f *job) letLinger() {
 	d := f.driver
 	for _, a := range f.attempts {
 		charge, room := max(a.size, 0)+connectionBytes, false
-		d.locked(func(now instant) {
-			if a.sent == f.firstSent {
-				a.outrunAt = now
-			}
+		d.locked(func(instant) {
 			if room = d.lingeringBytes+charge <= maxLingeringBytes; room {
 				d.lingeringBytes += charge
 			}

@@ -11,7 +11,7 @@ import (
 	"driftlog/internal/store"
 )
 
-func (r reason) String() string { return [...]string{"needed", "late", "timeout", "scout"}[r] }
+func (r reason) String() string { return [...]string{"needed", "late", "timeout", "scout", "copy"}[r] }
 
 // metrics count attempts, not requests: they are what the store bills.
 type metrics struct {
@@ -94,6 +94,8 @@ func outcomeOf(err error) string {
 		return "ok"
 	case errors.Is(err, store.ErrThrottled):
 		return "throttled"
+	case errors.Is(err, store.ErrKeyBusy):
+		return "key_busy"
 	case errors.Is(err, context.Canceled):
 		return "abandoned"
 	}

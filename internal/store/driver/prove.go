@@ -18,6 +18,7 @@ import (
 	"driftlog/internal/format"
 	"driftlog/internal/store"
 	"driftlog/internal/store/race"
+	"driftlog/internal/store/remote"
 	"driftlog/internal/store/s3"
 	"driftlog/internal/timing"
 )
@@ -32,7 +33,7 @@ const (
 
 // Prove checks, in three round trips, that the store honours put-if-absent, reads what was
 // written, says so of what was not, and lists in key order. It also finds out whether the store
-// takes a checksum with a put: see [Checker]. It removes what it writes, if deletes work.
+// takes a checksum with a put: see [remote.Checker]. It removes what it writes, if deletes work.
 // Beside its own plain puts, [race.Alone] makes some overlap for certain.
 //
 // If the error is an ErrMisconfigured, the node must not run. Any other means that the store
@@ -192,6 +193,10 @@ func (w *witness) PutIfAbsent(ctx context.Context, key string, body [][]byte) er
 		w.winners[key] = append(w.winners[key], body[0])
 		w.mu.Unlock()
 	}
+	if errors.Is(err, store.ErrKeyBusy) {
+		// No read-back may end the claim. The limit would hide that a store ignores the condition, unless the put is repeated.
+		return store.ErrThrottled
+	}
 	if errors.Is(err, store.ErrExists) {
 		err = nil
 	}
@@ -200,7 +205,7 @@ func (w *witness) PutIfAbsent(ctx context.Context, key string, body [][]byte) er
 
 // Put damages the body, where there is a way for that to happen.
 func (w *witness) Put(ctx context.Context, key string, body [][]byte) error {
-	if b, isS3 := w.Bucket.(*s3.Bucket); isS3 {
+	if b, has := w.Bucket.(remote.Checker); has {
 		return w.watch(b.PutDamaged(ctx, key, body))
 	}
 	return nil
@@ -224,7 +229,7 @@ func (w *witness) List(ctx context.Context, prefix, after string, limit int) ([]
 // Delete is the last step, and is retried only briefly, since a node is waiting to start.
 func (w *witness) Delete(ctx context.Context, keys []string) error {
 	err := w.watch(w.Bucket.Delete(ctx, keys))
-	if err != nil {
+	if err != nil && !errors.Is(err, store.ErrKeyBusy) {
 		time.AfterFunc(timing.Brief, func() { w.stop(err) })
 	}
 	return err
@@ -233,7 +238,7 @@ func (w *witness) Delete(ctx context.Context, keys []string) error {
 func (w *witness) watch(err error) error {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if w.failures++; store.Decisive(err) {
+	if w.failures++; store.Decisive(err) || errors.Is(err, store.ErrOverlap) {
 		w.failures = 0
 	}
 	if errors.Is(err, store.ErrMisconfigured) || w.failures >= maxProofFailures {

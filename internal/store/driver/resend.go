@@ -7,19 +7,11 @@ import (
 	"driftlog/internal/store"
 )
 
-// minLate is the least that counts as late. Below it, lateness is more often this machine's scheduler than the store.
-const minLate = 25 * time.Millisecond
-
 // easeTime is how long a node holds back after a sign that the store has too much to do: it sends no twins, and its pace stays level.
 const easeTime = time.Second
 
-// These go by the 90th percentile for an attempt's size and direction.
-var (
-	// lateAttempt is when one gets a twin: after 159 ms on a 30-150 ms store.
-	lateAttempt = store.Wait{RoundTrips: 1.15, AtLeast: minLate}
-	// lostAttempt is when one times out. That only sends another beside it, so it need not be generous.
-	lostAttempt = store.Wait{RoundTrips: 4, AtLeast: time.Second}
-)
+// lostAttempt is when one times out, by the 90th percentile for its size and direction. That only sends another beside it, so it need not be generous.
+var lostAttempt = store.Wait{RoundTrips: 4, AtLeast: time.Second}
 
 const (
 	// Each answer earns a tenth of a twin. The savings cover a full window of flushes.
@@ -30,12 +22,6 @@ const (
 	// and the first cannot be seen to move once buffers on the way have taken it. So for easeTime they get no twin,
 	// and for crowdedWait those that can wait are given as long before they count as lost. A pack of full size always is.
 	crowdedAfter, crowdedWait = 3, 10 * time.Second
-
-	// The store counts as straggling while one flush in 400 does, which is where pairs begin to beat
-	// late twins. So each straggler counts for that many answers, and the sum bridges the gaps
-	// that chance leaves: 40 s at most.
-	answersPerStraggler = 400
-	maxStragglingFor    = 5 * answersPerStraggler
 
 	// For work that can wait, the timeout doubles each time.
 	maxDoublings = 5
@@ -52,6 +38,7 @@ const (
 	twin                  // the last one is late
 	timeout               // the last one is presumed lost
 	scout                 // nothing is being answered, and this one looks for the end of that
+	atOnce                // it leaves together with one that is needed
 	reasons
 )
 
@@ -63,13 +50,14 @@ const (
 // scouts. The first scout to be answered overtakes them all, which ends an outage of any length
 // within a few round trips.
 type resender struct {
-	policy        store.TwinPolicy
-	latencies     [directions]latencies
-	overtaken     [directions]instant // attempts sent before this are
-	nextScout     [directions]instant
-	spentTwins    float64
-	twinsFrom     instant
-	stragglingFor int // in answers to flushes
+	policy     store.TwinPolicy
+	latencies  [directions]latencies
+	overtaken  [directions]instant // attempts sent before this are
+	nextScout  [directions]instant
+	spentTwins float64
+	twinsFrom  instant
+	// aloneUntil is when a put-if-absent may have twins again, after some have kept each other from winning.
+	aloneUntil instant
 	// slowInARow counts large attempts, and crowdedAt is when that was last enough, or 0.
 	slowInARow [directions]int
 	crowdedAt  [directions]instant
@@ -88,8 +76,6 @@ type unanswered struct {
 	previous instant
 	// resent counts the request's attempts by their reason.
 	resent [reasons]int
-	// outrunAt is when another attempt decided the request, if this one was its first.
-	outrunAt instant
 }
 
 // twinCredit is how much of the savings a may spend. Catching up leaves half to flushes.
@@ -104,12 +90,6 @@ func (a unanswered) twinCredit() float64 {
 }
 
 func (r *resender) answered(now instant, a unanswered) {
-	if a.op == store.Claim && a.class == store.Flush {
-		r.stragglingFor = max(0, r.stragglingFor-1)
-		if r.straggled(now, a) {
-			r.stragglingFor = min(r.stragglingFor+answersPerStraggler, maxStragglingFor)
-		}
-	}
 	if dir := directionOf(a.op); a.size < smallBytes {
 		// It says nothing of bytes.
 	} else if now-a.sent <= 2*r.latencies[dir].guess(a.size) {
@@ -124,14 +104,6 @@ func (r *resender) answered(now instant, a unanswered) {
 	}
 	r.overtaken[directionOf(a.op)] = max(r.overtaken[directionOf(a.op)], a.sent)
 	r.spentTwins = max(0, r.spentTwins-twinsPerAnswer)
-}
-
-// straggled reports whether an attempt was slow by itself: it took two round trips, and its twin came
-// in a whole round trip sooner. A queue or a stall on the way to a key delays the twin too, even
-// while other keys are answered, and pairs would only add to it.
-func (r *resender) straggled(now instant, a unanswered) bool {
-	usual := max(minLate, r.latencies[directionOf(a.op)].high(a.size))
-	return now > a.sent+2*usual && a.outrunAt > 0 && now > a.outrunAt+usual
 }
 
 func (r *resender) throttled(now instant) { r.twinsFrom = now + easeTime }
@@ -161,10 +133,10 @@ func (r *resender) crowded(a unanswered) instant {
 
 // dueAt is the earliest that a is worth another attempt.
 func (r *resender) dueAt(a unanswered) instant {
-	if a.twinCredit() == 0 || r.policy == store.TwinsNone {
+	if a.twinCredit() == 0 || r.policy == store.TwinsNone || a.op == store.Claim && a.sent < r.aloneUntil {
 		return r.timeoutAt(a)
 	}
-	late := lateAttempt.At(r.latencies[directionOf(a.op)].high(a.size))
+	late := store.Late.At(r.latencies[directionOf(a.op)].high(a.size))
 	// After two twins, the request is more likely large or stuck than unlucky.
 	late <<= min(max(a.resent[twin]-1, 0), maxDoublings)
 	if at := r.crowded(a); at > 0 {

@@ -6,7 +6,7 @@ import (
 	"testing"
 
 	"driftlog/internal/store/driver"
-	"driftlog/internal/store/s3"
+	"driftlog/internal/store/remote"
 	"driftlog/test/versitygw"
 )
 
@@ -32,7 +32,7 @@ func TestVersitygwExplainsWrongSettings(t *testing.T) {
 func TestVersitygwChecksBodies(t *testing.T) {
 	b := open(t, "s3://"+versitygw.Bucket, versitygw.Start(t))
 	must(t, driver.Prove(t.Context(), b))
-	if !b.(s3.Checker).ChecksBodies() {
+	if !b.(remote.Checker).ChecksBodies() {
 		t.Error("it stores a body that does not match its checksum")
 	}
 }

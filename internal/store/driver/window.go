@@ -5,6 +5,8 @@ import (
 	"math"
 	"slices"
 	"time"
+
+	"driftlog/internal/store"
 )
 
 // The figures behind these are in journal/catching-up-on-a-full-network.md.
@@ -19,7 +21,7 @@ const (
 	// Flushes are judged in rounds, by the latency that three in four of a round keep to. A tail
 	// of slow requests hardly moves that, and a queue moves it at once.
 	roundLength = 16
-	// A round is late at this percentage of the usual, but never within minLate of it.
+	// A round is late at this percentage of the usual, but never within the floor of [store.Late].
 	lateRoundPercent = 130
 	// The usual is taken over usualRounds. Until there have been firstRounds, any round counts.
 	firstRounds, usualRounds = 6, 64
@@ -102,5 +104,5 @@ func (w *window) judge(latency time.Duration) {
 }
 
 func lateAfter(usual time.Duration) time.Duration {
-	return max(usual*lateRoundPercent/100, usual+minLate)
+	return max(usual*lateRoundPercent/100, usual+store.Late.AtLeast)
 }

@@ -71,7 +71,7 @@ func Open(dir string) (store.Bucket, error) {
 		err = syncDir(filepath.Dir(b.root))
 	}
 	if err != nil {
-		return nil, store.Misconfigured("%v: give --store a directory that this user can write", err)
+		return nil, store.Misconfigured("%v: name a directory that this user can write", err)
 	}
 	b.closeToOthers()
 	b.removeStaleDrafts()

@@ -35,7 +35,7 @@ func (l connLine) Receive(ctx context.Context, message any) error {
 	return l.in.Decode(message)
 }
 
-// ErrUnanswered means that a node has not taken up an invitation: it is dead, frozen, or of a build that cannot race.
+// ErrUnanswered means that a node has not taken up an invitation: it is dead or frozen.
 var ErrUnanswered = errors.New("the node does not answer through the store")
 
 // A StoreLine is for nodes that cannot reach each other's peer ports. Each message is an object, for which the other end polls.

@@ -50,7 +50,7 @@ func outcomeOf(err error) outcome {
 	switch {
 	case err == nil:
 		return won
-	case errors.Is(err, store.ErrExists), errors.As(err, &answer) && answer.HTTPStatusCode() == http.StatusConflict:
+	case errors.Is(err, store.ErrExists), errors.Is(err, store.ErrKeyBusy), errors.As(err, &answer) && answer.HTTPStatusCode() == http.StatusConflict:
 		return refused
 	}
 	return unknown

@@ -205,10 +205,43 @@ func TestAStoreWithFewRequestsToSpareIsSoonProved(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
 		defer cancel()
-		if _, err := race.Alone(ctx, rateLimited{driver.NewMemory(), rate.NewLimiter(10, 2)}); errors.Is(err, race.ErrInconclusive) {
+		if _, err := race.Alone(ctx, rateLimited{driver.NewMemory(), rate.NewLimiter(10, 2)}); err != nil {
+			t.Error(err)
+		}
+	})
+}
+
+func TestAStoreWithNoTwoRequestsToSpareIsSoonProved(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
+		defer cancel()
+		if _, err := race.Alone(ctx, rateLimited{driver.NewMemory(), rate.NewLimiter(10, 1)}); errors.Is(err, race.ErrInconclusive) {
 			known.Shows(t, "join-while-throttled", "with ten puts a second there was no verdict in five seconds")
 		} else if err != nil {
 			t.Error(err)
+		}
+	})
+}
+
+// looksFirst checks a key as soon as a put begins, and not again once it has the body.
+type looksFirst struct{ store.Bucket }
+
+func (b looksFirst) PutIfAbsent(ctx context.Context, key string, body [][]byte) error {
+	if _, err := b.Get(ctx, key, store.Range{}); err == nil {
+		return store.ErrExists
+	}
+	if err := store.HoldIn(ctx)(); err != nil {
+		return err
+	}
+	return b.Put(store.WithHold(ctx, func() error { return nil }), key, body)
+}
+
+func TestAnUnsafeStoreIsFoundOutThoughItThrottles(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
+		defer cancel()
+		if _, err := race.Alone(ctx, rateLimited{looksFirst{driver.NewMemory()}, rate.NewLimiter(10, 2)}); !errors.As(err, new(*race.Unsafe)) {
+			t.Errorf("the verdict is %v", err)
 		}
 	})
 }

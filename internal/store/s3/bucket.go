@@ -5,7 +5,6 @@ package s3
 import (
 	"context"
 	"fmt"
-	"io"
 	"log/slog"
 	"net/http"
 	"slices"
@@ -23,13 +22,9 @@ import (
 	smithyhttp "github.com/aws/smithy-go/transport/http"
 	"github.com/prometheus/client_golang/prometheus"
 
-	"driftlog/internal/format"
 	"driftlog/internal/store"
 	"driftlog/internal/store/remote"
 )
-
-// maxGetBytes bounds what a Content-Length can make us allocate.
-const maxGetBytes = format.MaxObjectBytes
 
 var ifAbsent = aws.String("*")
 
@@ -40,6 +35,7 @@ type Bucket struct {
 	renewer   *renewer // nil if requests are not signed
 	name      string
 	prefix    string
+	kmsKey    string
 	expiry    *expiryWatch
 	// These are what the proof has found out.
 	refusedChecksum, tookChecksum, checksBodies atomic.Bool
@@ -51,8 +47,10 @@ type Bucket struct {
 type Options struct {
 	// Endpoint replaces Amazon's, and implies path-style requests.
 	Endpoint string
-	Logger   *slog.Logger
-	Metrics  prometheus.Registerer
+	// KMSKey has every put ask for SSE-KMS with that key. Without it, the bucket's default applies.
+	KMSKey  string
+	Logger  *slog.Logger
+	Metrics prometheus.Registerer
 }
 
 // Open sends unsigned requests only to an endpoint for which no source of credentials is set up.
@@ -67,7 +65,7 @@ func Open(ctx context.Context, name, prefix string, opts Options) (store.Bucket,
 	if err != nil {
 		return nil, store.Misconfigured("%v: check the AWS_ variables and ~/.aws/config", err)
 	}
-	b := &Bucket{transport: remote.NewTransport(tlsSettings(cfg), opts.Logger), name: name, prefix: prefix, expiry: newExpiryWatch(opts)}
+	b := &Bucket{transport: remote.NewTransport(tlsSettings(cfg), opts.Logger), name: name, prefix: prefix, kmsKey: opts.KMSKey, expiry: newExpiryWatch(opts)}
 
 	ctx, cancel := context.WithTimeout(ctx, chain.firstTimeout(cfg))
 	defer cancel()
@@ -103,34 +101,46 @@ func Open(ctx context.Context, name, prefix string, opts Options) (store.Bucket,
 func (b *Bucket) key(key string) *string { return aws.String(b.prefix + key) }
 
 func (b *Bucket) Put(ctx context.Context, key string, body [][]byte) error {
-	return b.explain(b.put(ctx, key, body, nil, b.checksumOf(body)))
+	return b.explain(b.put(ctx, key, body, nil, b.checksumOf(ctx, body)))
 }
 
 func (b *Bucket) PutIfAbsent(ctx context.Context, key string, body [][]byte) error {
-	return b.explain(b.put(ctx, key, body, ifAbsent, b.checksumOf(body)))
+	return b.explain(b.put(ctx, key, body, ifAbsent, b.checksumOf(ctx, body)))
 }
 
-// put hands the body to the transport, past the SDK, which would hash it and hide its parts.
 func (b *Bucket) put(ctx context.Context, key string, body [][]byte, ifNoneMatch, checksum *string) error {
-	out, err := b.api.PutObject(remote.WithBody(ctx, body), &s3.PutObjectInput{
+	_, err := b.putUnder(ctx, b.kmsKey, key, body, ifNoneMatch, checksum)
+	return err
+}
+
+// putUnder hands the body to the transport, past the SDK, which would hash it and hide its parts.
+func (b *Bucket) putUnder(ctx context.Context, kmsKey, key string, body [][]byte, ifNoneMatch, checksum *string) (Encryption, error) {
+	in := &s3.PutObjectInput{
 		Bucket:         &b.name,
 		Key:            b.key(key),
 		ContentLength:  aws.Int64(store.BodyBytes(body)),
 		IfNoneMatch:    ifNoneMatch,
 		ChecksumCRC32C: checksum,
-	}, s3.WithAPIOptions(v4.SwapComputePayloadSHA256ForUnsignedPayloadMiddleware))
+	}
+	askForKMS(in, kmsKey)
+	out, err := b.api.PutObject(remote.WithBody(ctx, body), in, s3.WithAPIOptions(v4.SwapComputePayloadSHA256ForUnsignedPayloadMiddleware))
 	if err != nil {
-		return err
+		return Encryption{}, err
 	}
 	b.expiry.note(key, out.Expiration)
 	if resp, has := awsmiddleware.GetRawResponse(out.ResultMetadata).(*smithyhttp.Response); has && (b.breaksHabit(resp.Header, checksum) || looksLikeAFile(resp.Header)) {
-		return b.readBack(ctx, key, body)
+		return encryptionOf(out), b.readBack(ctx, key, body)
 	}
-	return nil
+	return encryptionOf(out), nil
 }
 
 func (b *Bucket) Get(ctx context.Context, key string, r store.Range) ([]byte, error) {
-	out, err := b.api.GetObject(ctx, &s3.GetObjectInput{Bucket: &b.name, Key: b.key(key), Range: rangeHeader(r)})
+	return b.get(ctx, key, nil, r)
+}
+
+// get reads the current version if it is given none.
+func (b *Bucket) get(ctx context.Context, key string, version *string, r store.Range) ([]byte, error) {
+	out, err := b.api.GetObject(ctx, &s3.GetObjectInput{Bucket: &b.name, Key: b.key(key), VersionId: version, Range: new(remote.RangeHeader(r))})
 	if httpStatus(err) == http.StatusRequestedRangeNotSatisfiable && errorCode(err) == "InvalidRange" {
 		return nil, nil
 	}
@@ -138,7 +148,7 @@ func (b *Bucket) Get(ctx context.Context, key string, r store.Range) ([]byte, er
 		return nil, b.explain(err)
 	}
 	defer out.Body.Close()
-	data, err := readBody(out.Body, out.ContentLength)
+	data, err := remote.ReadBody(out.Body, out.ContentLength)
 	if err != nil {
 		return nil, fmt.Errorf("reading %s: %w", key, err)
 	}
@@ -151,26 +161,6 @@ func (b *Bucket) Get(ctx context.Context, key string, r store.Range) ([]byte, er
 		return nil, fmt.Errorf("reading %s: got %d of %s, as from a proxy that cuts answers short", key, len(data), *out.ContentRange)
 	}
 	return data, nil
-}
-
-// rangeHeader asks even for a whole object as a range. The answer then has its length twice, and a proxy that cuts it rewrites only one.
-func rangeHeader(r store.Range) *string {
-	if r.Length == 0 {
-		return aws.String(fmt.Sprintf("bytes=%d-", r.Offset))
-	}
-	return aws.String(fmt.Sprintf("bytes=%d-%d", r.Offset, r.Offset+r.Length-1))
-}
-
-func readBody(body io.Reader, length *int64) ([]byte, error) {
-	if length == nil || *length < 0 {
-		return io.ReadAll(http.MaxBytesReader(nil, io.NopCloser(body), maxGetBytes))
-	}
-	if *length > maxGetBytes {
-		return nil, format.Within("the object", int(*length), maxGetBytes)
-	}
-	data := make([]byte, *length)
-	_, err := io.ReadFull(body, data)
-	return data, err
 }
 
 // List asks for one page.

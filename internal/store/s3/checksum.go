@@ -2,49 +2,30 @@ package s3
 
 import (
 	"context"
-	"encoding/base64"
-	"encoding/binary"
-	"hash/crc32"
 	"net/http"
 	"slices"
 
 	"driftlog/internal/store"
+	"driftlog/internal/store/remote"
 )
 
-// A Checker is a Bucket that a network lies in front of, so that a body may be damaged on its way.
-type Checker interface {
-	// ChecksBodies reports whether the store refuses a put that does not match its CRC32C. The proof finds that out.
-	ChecksBodies() bool
-}
-
-var castagnoli = crc32.MakeTable(crc32.Castagnoli)
-
-func crc32c(body [][]byte) (sum uint32) {
-	for _, part := range body {
-		sum = crc32.Update(sum, castagnoli, part)
-	}
-	return sum
-}
-
-func checksumHeader(sum uint32) *string {
-	return new(base64.StdEncoding.EncodeToString(binary.BigEndian.AppendUint32(nil, sum)))
-}
+func checksumHeader(sum uint64) *string { return new(remote.CRC32CText(sum)) }
 
 func (b *Bucket) ChecksBodies() bool { return b.checksBodies.Load() }
 
 // refusesChecksums is false for good once the store has taken one, so a stray refusal turns nothing off.
 func (b *Bucket) refusesChecksums() bool { return b.refusedChecksum.Load() && !b.tookChecksum.Load() }
 
-func (b *Bucket) checksumOf(body [][]byte) *string {
+func (b *Bucket) checksumOf(ctx context.Context, body [][]byte) *string {
 	if b.refusesChecksums() {
 		return nil
 	}
-	return checksumHeader(crc32c(body))
+	return checksumHeader(remote.DigestIn(ctx).Of(body, remote.CRC32C))
 }
 
 // offerChecksum puts with a checksum, whatever the store has said so far.
 func (b *Bucket) offerChecksum(ctx context.Context, key string, body [][]byte, ifNoneMatch *string) error {
-	err := b.put(ctx, key, body, ifNoneMatch, checksumHeader(crc32c(body)))
+	err := b.putOnTrial(ctx, key, body, ifNoneMatch, checksumHeader(remote.CRC32C(body)))
 	if err == nil {
 		b.tookChecksum.Store(true)
 	}
@@ -58,7 +39,7 @@ func (b *Bucket) PutIfAbsentOnTrial(ctx context.Context, key string, body [][]by
 	if !objects(err) || mismatched(err) {
 		return b.explain(err)
 	}
-	if err = b.explain(b.put(ctx, key, body, ifAbsent, nil)); store.Decisive(err) {
+	if err = b.explain(b.putOnTrial(ctx, key, body, ifAbsent, nil)); store.Decisive(err) {
 		b.refusedChecksum.Store(true)
 	}
 	return err
@@ -74,7 +55,7 @@ func (b *Bucket) PutDamaged(ctx context.Context, key string, body [][]byte) erro
 			return b.explain(err)
 		}
 	}
-	err := b.put(ctx, key, body, nil, checksumHeader(^crc32c(body)))
+	err := b.put(ctx, key, body, nil, checksumHeader(^remote.CRC32C(body)))
 	if err != nil && !objects(err) {
 		return b.explain(err)
 	}
@@ -87,8 +68,8 @@ var passingCodes = slices.Concat([]string{"RequestTimeout", "IncompleteBody"}, r
 
 // objects reports whether the store refuses a request for what it is.
 func objects(err error) bool {
-	status := httpStatus(err)
-	return status == http.StatusNotImplemented || status == http.StatusBadRequest && !slices.Contains(passingCodes, errorCode(err))
+	status, code := httpStatus(err), errorCode(err)
+	return status == http.StatusNotImplemented || status == http.StatusBadRequest && !slices.Contains(passingCodes, code) && !fromKMS(code) && !throttles(status, code)
 }
 
 // mismatched knows Amazon's word for a wrong checksum, and MinIO's.

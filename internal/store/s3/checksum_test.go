@@ -5,6 +5,8 @@ import (
 	"crypto/rand"
 	"slices"
 	"testing"
+
+	"driftlog/internal/store/remote"
 )
 
 // BenchmarkChecksum compares what a put's checksum could be, over a body too large for the caches.
@@ -16,8 +18,8 @@ func BenchmarkChecksum(b *testing.B) {
 		name string
 		sum  func()
 	}{
-		{"crc32c-whole", func() { crc32c([][]byte{data}) }},
-		{"crc32c-in-1KiB-parts", func() { crc32c(inParts) }},
+		{"crc32c-whole", func() { remote.CRC32C([][]byte{data}) }},
+		{"crc32c-in-1KiB-parts", func() { remote.CRC32C(inParts) }},
 		{"md5-whole", func() { md5.Sum(data) }},
 	} {
 		b.Run(c.name, func(b *testing.B) {

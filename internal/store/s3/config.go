@@ -3,11 +3,11 @@ package s3
 import (
 	"context"
 	"crypto/tls"
-	"net"
 	"net/url"
 	"time"
 
 	"driftlog/internal/store"
+	"driftlog/internal/store/remote"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
 	awshttp "github.com/aws/aws-sdk-go-v2/aws/transport/http"
@@ -39,7 +39,7 @@ func newAWSChain(endpoint string) (awsChain, error) {
 	if err != nil || u.Host == "" || (u.Scheme != "http" && u.Scheme != "https") {
 		return awsChain{}, store.Misconfigured("%q is no endpoint: pass --s3-endpoint http://HOST:PORT", endpoint)
 	}
-	if u.Hostname() == "localhost" || net.ParseIP(u.Hostname()).IsLoopback() {
+	if remote.IsLocal(u) {
 		return awsChain{metadataService: imds.ClientDisabled, metadataTimeout: store.Patience}, nil
 	}
 	return awsChain{metadataTimeout: endpointCredentialsTimeout}, nil

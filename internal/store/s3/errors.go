@@ -12,6 +12,7 @@ import (
 	smithyhttp "github.com/aws/smithy-go/transport/http"
 
 	"driftlog/internal/store"
+	"driftlog/internal/store/remote"
 )
 
 // credentialCodes blame the credentials without a 403. The last is versitygw's.
@@ -21,19 +22,22 @@ var expiredCodes = []string{"ExpiredToken", "TokenRefreshRequired"}
 
 var regionCodes = []string{"AuthorizationHeaderMalformed", "IllegalLocationConstraintException"}
 
-// errSkewed passes: the SDK signs the next request by the date of this answer.
-var errSkewed = errors.New("this machine's clock is too far from the store's, which requests now go by")
-
-// explain turns the SDK's error into one of ours. Whatever it does not know, a 409 or a 404
+// explain turns the SDK's error into one of ours. Whatever it does not know, a 404
 // that does not say NoSuchKey included, leaves the outcome unknown.
 func (b *Bucket) explain(err error) error {
 	switch code, status := errorCode(err), httpStatus(err); {
+	case throttles(status, code) && remote.SaysKeyIsBusy(storesWords(err)):
+		return fmt.Errorf("%w: %s", store.ErrKeyBusy, storesWords(err))
 	case throttles(status, code):
 		return fmt.Errorf("%w: %s", store.ErrThrottled, storesWords(err))
 	case code == "":
 		return err
+	case fromKMS(code):
+		return explainKMS(err)
 	case status == http.StatusPreconditionFailed:
 		return store.ErrExists
+	case code == "ConditionalRequestConflict":
+		return fmt.Errorf("%w: %w", store.ErrOverlap, err)
 	case code == "NoSuchKey":
 		return store.ErrNotFound
 	case code == "NoSuchBucket" || code == "InvalidBucketName":
@@ -41,9 +45,9 @@ func (b *Bucket) explain(err error) error {
 	case slices.Contains(regionCodes, code) || redirects(status):
 		return b.elsewhere(err)
 	case code == "RequestTimeTooSkewed":
-		return errSkewed
+		return remote.ErrSkewed
 	case slices.Contains(expiredCodes, code):
-		if b.renewer != nil && b.renewer.refused(store.RetrySoon) {
+		if b.renewer != nil && b.renewer.Refused(store.RetrySoon) {
 			return fmt.Errorf("the store answers %s, and new credentials have been asked for", storesWords(err))
 		}
 		return store.Misconfigured("it answers %s: get a new AWS_SESSION_TOKEN, or use credentials that can be renewed", storesWords(err))
@@ -52,9 +56,11 @@ func (b *Bucket) explain(err error) error {
 			return store.Misconfigured("it answers %s to unsigned requests, and no credentials were found: "+
 				"set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY", storesWords(err))
 		}
-		b.renewer.refused(store.RetryLater) // the key may have been rotated, or the session revoked
+		b.renewer.Refused(store.RetryLater) // the key may have been rotated, or the session revoked
 		return store.Misconfigured("it answers %s: check AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, "+
-			"and that they may put, get, list and delete in bucket %q", storesWords(err), b.name)
+			"and that they may put, get, list and delete in bucket %q, and use any KMS key", storesWords(err), b.name)
+	case b.kmsKey != "" && (status == http.StatusNotImplemented || code == "InvalidArgument"):
+		return store.Misconfigured("it answers %s: check --s3-kms-key, and that the store has SSE-KMS and conditional writes", storesWords(err))
 	case status == http.StatusNotImplemented:
 		return store.Misconfigured("it lacks a call that Driftlog needs (%s): use a store with conditional writes", storesWords(err))
 	}

@@ -51,6 +51,7 @@ func (w *expiryWatch) note(key string, header *string) {
 	}
 }
 
+// Expiry is the last x-amz-expiration that came with the answer to a put, if any has. It needs no permission.
 func (b *Bucket) Expiry() string {
 	b.expiry.mu.Lock()
 	defer b.expiry.mu.Unlock()

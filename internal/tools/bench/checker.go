@@ -14,7 +14,7 @@ import (
 // maxWrongAnswers is how many are described in the order in which they came, and maxOfAKind how many of each kind. All are counted.
 const maxWrongAnswers, maxOfAKind = 20, 5
 
-// A WrongKind keeps many wrong answers of one cause from hiding a few of another. docs/benchmarks.md explains each.
+// A WrongKind keeps many wrong answers of one cause from hiding a few of another. README.md explains each.
 type WrongKind string
 
 const (

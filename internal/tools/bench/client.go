@@ -10,7 +10,7 @@ import (
 
 // RecommendedOptions are the short timeouts with which failovers are measured. A lane is taken over in about a second, but a
 // stock client that no other node can nudge waits 20 s for a silent one. They make an overload worse, so users
-// are no longer advised to set them: see docs/failover.md.
+// are no longer advised to set them: see test/chaos/README.md.
 func RecommendedOptions() []kgo.Opt {
 	return []kgo.Opt{
 		// A produce request is given up after the sum of these two; most others after the overhead.
@@ -32,6 +32,14 @@ func RecommendedOptions() []kgo.Opt {
 func quickBackoff(failures int) time.Duration {
 	limit := time.Duration(min(max(failures, 1), 5)) * 50 * time.Millisecond
 	return limit/2 + rand.N(limit/2)
+}
+
+// seeds are for the client with a number.
+func (r *run) seeds(doors []string, number int) []string {
+	if len(doors) == 0 {
+		return r.Brokers
+	}
+	return []string{doors[number%len(doors)]}
 }
 
 func (r *run) newClient(options ...kgo.Opt) (*kgo.Client, error) {

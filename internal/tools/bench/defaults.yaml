@@ -12,6 +12,7 @@ transactions: {events: 0, protocol: newest}
 linger: 10ms
 max_buffered_mib: 2048
 event_bytes: 1000
+events: payments
 keys: 1000000
 zipf_exponent: 0.99
 groups: 2

@@ -56,6 +56,7 @@ func (r *run) startGroup(g *group) error {
 		m.lag.Store(unknownLag)
 		client, err := r.newClient(append(r.readOptions(),
 			kgo.ClientID(fmt.Sprint("member-", m.number)),
+			kgo.SeedBrokers(r.seeds(r.ReaderDoors, m.number)...),
 			kgo.ConsumerGroup(g.name),
 			kgo.ConsumeTopics(r.topic),
 			kgo.BlockRebalanceOnPoll(),

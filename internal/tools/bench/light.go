@@ -26,9 +26,9 @@ func dialerOf(client *kgo.Client) dialer { return client.OptValue(kgo.Dialer).(d
 type swarm struct {
 	Light
 	topic       string
+	compression string
 	partitions  int32
 	partitioner kgo.TopicPartitioner
-	seeds       []string
 	counts      *setbackCounts
 
 	// model gets their producer ids, and the rest are its settings.
@@ -42,11 +42,11 @@ type swarm struct {
 	minMetadataAge, idleTimeout                 time.Duration
 }
 
-func newSwarm(w Workload, topic string, seeds []string, model *kgo.Client, counts *setbackCounts) *swarm {
+func newSwarm(w Workload, topic string, model *kgo.Client, counts *setbackCounts) *swarm {
 	duration := func(option any) time.Duration { return model.OptValue(option).(time.Duration) }
 	software := model.OptValues(kgo.SoftwareNameAndVersion)
 	s := &swarm{
-		Light: w.Light, topic: topic, partitions: w.Partitions, partitioner: kgo.StickyKeyPartitioner(nil).ForTopic(topic), seeds: seeds, counts: counts,
+		Light: w.Light, compression: w.Compression, topic: topic, partitions: w.Partitions, partitioner: kgo.StickyKeyPartitioner(nil).ForTopic(topic), counts: counts,
 		model: model, software: software[0].(string), softwareVersion: software[1].(string), dialer: dialerOf(model),
 		backoff: model.OptValue(kgo.RetryBackoffFn).(func(int) time.Duration), retriesEOF: model.OptValue(kgo.AlwaysRetryEOF).(bool),
 		brokerTimeout: duration(kgo.ProduceRequestTimeout), lookupTimeout: duration(kgo.RequestTimeoutOverhead),
@@ -76,6 +76,7 @@ type lightClient struct {
 	cancel context.CancelFunc
 
 	clusterID        *string
+	seeds            []string
 	brokers, unasked []*broker
 	nextSeed         int
 	routes           routes
@@ -108,11 +109,11 @@ type lightBatch struct {
 	encoded []byte
 }
 
-func (s *swarm) newClient(id string) *lightClient {
+func (s *swarm) newClient(id string, seeds []string) *lightClient {
 	const inboxLength = 64
 	c := &lightClient{
 		swarm: s, format: kmsg.NewRequestFormatter(kmsg.FormatterClientID(id)), inbox: make(chan func(), inboxLength),
-		nextSeed: rand.IntN(len(s.seeds)), routes: newRoutes(s.Route, id, s.partitions),
+		seeds: seeds, nextSeed: rand.IntN(len(seeds)), routes: newRoutes(s.Route, id, s.partitions),
 		queues: map[int32]*queue{}, sinks: map[int32]*sink{},
 	}
 	c.ctx, c.cancel = context.WithCancel(context.Background())
@@ -224,8 +225,9 @@ func (p *lightProducer) encode(record *kgo.Record) []byte {
 	batch := kmsg.RecordBatch{
 		PartitionLeaderEpoch: -1, Magic: 2, FirstTimestamp: now, MaxTimestamp: now,
 		ProducerID: p.id, ProducerEpoch: p.epoch, FirstSequence: p.sequences[record.Partition],
-		NumRecords: 1, Records: event.AppendTo(scratch[:0]),
+		NumRecords: 1,
 	}
+	batch.Records, batch.Attributes = compress(p.compression, event.AppendTo(scratch[:0]))
 	encoded := batch.AppendTo(make([]byte, 0, cap(scratch)))
 	binary.BigEndian.PutUint32(encoded[lengthAt:], uint32(len(encoded)-lengthEnd))
 	binary.BigEndian.PutUint32(encoded[checksumAt:], crc32.Checksum(encoded[checksumEnd:], castagnoli))

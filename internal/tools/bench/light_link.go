@@ -2,6 +2,7 @@ package bench
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -66,7 +67,11 @@ type session struct {
 	net.Conn
 	produceVersion, metadataVersion int16
 	answered                        bool
-	usedAt, throttledUntil          time.Time
+	// writeErr outranks the listener's. Linux tells of a reset once, and a read after that sees an orderly end.
+	writeErr error
+	// closed says that the broker has closed it in good order while it was idle. franz-go reads no idle connection, and so loses its next request.
+	closed                 bool
+	usedAt, throttledUntil time.Time
 }
 
 type request struct {
@@ -103,12 +108,16 @@ func (c *lightClient) write(l *link) {
 			c.dial(l)
 		case now.Before(s.throttledUntil):
 			return
+		case s.closed:
+			l.written = append(l.written, takeFirst(&l.unwritten))
+			c.broke(l, s, io.EOF)
 		default:
 			r := takeFirst(&l.unwritten)
 			if l.written, s.usedAt = append(l.written, r), now; len(l.written) == 1 {
 				s.SetDeadline(now.Add(r.timeout))
 			}
-			if writeRequest(s, c.format, r.message(s)) != nil {
+			if err := writeRequest(s, c.format, r.message(s)); err != nil {
+				s.writeErr = cmp.Or(s.writeErr, err)
 				s.Close() // and so the listener reports it
 			}
 		}
@@ -251,6 +260,10 @@ func (c *lightClient) answered(l *link, s *session, answer kmsg.Response) {
 func (c *lightClient) broke(l *link, s *session, err error) {
 	if l.session != s {
 		return // it was closed for want of use
+	}
+	if err = cmp.Or(s.writeErr, err); len(l.written) == 0 && errors.Is(err, io.EOF) && !l.to.gone {
+		s.closed = true
+		return
 	}
 	if !s.answered {
 		err = c.onFirstRead(err)

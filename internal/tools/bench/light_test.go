@@ -44,6 +44,20 @@ var stories = map[string]func(*stage){
 		s.reset(1)
 		s.append(0)
 	},
+	"a node closes an idle connection": func(s *stage) {
+		time.Sleep(8 * time.Second)
+		s.set(func() { s.leaders[0] = 3 })
+		s.each(1, func(c *stageConn) { c.closed = c.Conn.Close() == nil })
+		synctest.Wait()
+		s.append(0)
+	},
+	"a write finds a new connection reset": func(s *stage) {
+		time.Sleep(8 * time.Second)
+		s.set(func() {
+			s.leaders[0], s.refusals[1], s.resetsMetadata = 3, refusal{code: kerr.NotLeaderForPartition}, true
+		})
+		s.append(0)
+	},
 	"a partition has no leader for a while": func(s *stage) {
 		s.set(func() { s.leaders[0], s.refusals[1] = -1, refusal{code: kerr.NotLeaderForPartition} })
 		s.append(0)
@@ -143,6 +157,7 @@ type stage struct {
 	refusals          map[int32]refusal // of each node's next append
 	throttle          time.Duration     // on the next answer to an append
 	strict, full      bool
+	resetsMetadata    bool // once, just before it is written
 	conns             []*stageConn
 	record            []string
 }
@@ -151,6 +166,7 @@ type stageConn struct {
 	net.Conn
 	node          int32
 	frozen, reset bool
+	closed        bool // by the node, in good order
 	stage         *stage
 }
 
@@ -160,13 +176,26 @@ func (c *stageConn) Read(p []byte) (int, error) {
 	c.stage.set(func() {
 		if err != nil && c.reset {
 			err = &net.OpError{Op: "read", Err: os.NewSyscallError("read", syscall.ECONNRESET)}
+		} else if err != nil && c.closed {
+			err = io.EOF
 		}
 	})
 	return n, err
 }
 
 // Write is lost on a connection that has been reset, as the first one is on a socket.
+// If the reset came before the write, Linux tells only the writer, and the reader sees an orderly end.
 func (c *stageConn) Write(p []byte) (int, error) {
+	var told bool
+	c.stage.set(func() {
+		if told = c.stage.resetsMetadata && kmsg.Key(binary.BigEndian.Uint16(p[4:])) == kmsg.Metadata; told {
+			c.stage.resetsMetadata, c.closed = false, true
+		}
+	})
+	if told {
+		c.Conn.Close()
+		return 0, &net.OpError{Op: "write", Err: os.NewSyscallError("write", syscall.ECONNRESET)}
+	}
 	c.Conn.Write(p)
 	return len(p), nil
 }
@@ -185,9 +214,9 @@ func play(t *testing.T, story func(*stage), light bool) (record string) {
 		defer client.Close()
 		if s.producer = client; light {
 			w := Workload{Partitions: 2, StockClients: true, Light: Light{Route: ByMap, MetadataAge: 1 << 62}}
-			swarm := newSwarm(w, "t", seeds, client, &setbackCounts{})
+			swarm := newSwarm(w, "t", client, &setbackCounts{})
 			swarm.partitioner = partitioner.ForTopic("t")
-			s.producer = &lightProducer{lightClient: swarm.newClient("kgo"), sequences: make([]int32, 2)}
+			s.producer = &lightProducer{lightClient: swarm.newClient("kgo", seeds), sequences: make([]int32, 2)}
 			defer s.producer.Close()
 		}
 		s.append(0, 1)

@@ -229,6 +229,9 @@ func (u *usageLog) sample(ctx context.Context) error {
 func (u *usageLog) segmentRate() float64 {
 	u.mu.Lock()
 	defer u.mu.Unlock()
+	if u.previousAt.IsZero() { // one sample gives no rate
+		return 0
+	}
 	return ratio(u.segments-u.previousSegments, u.sampledAt.Sub(u.previousAt).Seconds())
 }
 

@@ -84,7 +84,7 @@ func (p probe) timeSince(acked time.Time) time.Duration {
 
 func (p probe) read(ctx context.Context) error {
 	r := p.run
-	metadata, err := ask[*kmsg.MetadataResponse](ctx, p, r.allBrokers[rand.IntN(len(r.allBrokers))],
+	metadata, err := ask[*kmsg.MetadataResponse](ctx, p, r.ProbeBrokers[rand.IntN(len(r.ProbeBrokers))],
 		&kmsg.MetadataRequest{Version: probeMetadataVersion, Topics: []kmsg.MetadataRequestTopic{{Topic: &r.topic}}})
 	if err != nil {
 		return err

@@ -107,11 +107,11 @@ func (r *run) connectLight(ctx context.Context, indexes []int) error {
 		return err
 	}
 	context.AfterFunc(r.pollCtx, client.Close)
-	swarm := newSwarm(r.Workload, r.topic, r.Brokers, client, &r.setbacks)
+	swarm := newSwarm(r.Workload, r.topic, client, &r.setbacks)
 	connecting, ctx := errgroup.WithContext(ctx)
 	connecting.SetLimit(connectsAtOnce)
 	for sharing := range slices.Chunk(indexes, r.Light.PerConnection) {
-		shared := swarm.newClient(producerID(sharing[0]))
+		shared := swarm.newClient(producerID(sharing[0]), r.seeds(r.ProducerDoors, sharing[0]/r.Light.PerConnection))
 		for _, index := range sharing {
 			light := &lightProducer{lightClient: shared, sequences: make([]int32, r.Partitions)}
 			if light.lifetime = r.Light.Lifetime; light.lifetime > 0 {
@@ -141,6 +141,9 @@ func (r *run) connectReal(ctx context.Context, indexes []int, brokers int) error
 		options = append(options, kgo.ProducerBatchCompression(kgo.NoCompression()),
 			kgo.RecordPartitioner(kgo.StickyKeyPartitioner(nil)), kgo.UnknownTopicRetries(-1))
 	}
+	if r.Compression != "" {
+		options = append(options, kgo.ProducerBatchCompression(codecs[r.Compression]))
+	}
 	tight, err := filesAreTight(len(indexes), brokers)
 	if err != nil {
 		return err
@@ -151,7 +154,8 @@ func (r *run) connectReal(ctx context.Context, indexes []int, brokers int) error
 	connecting, connectCtx := errgroup.WithContext(ctx)
 	connecting.SetLimit(connectsAtOnce)
 	for _, index := range indexes {
-		client, err := r.newClient(slices.Concat(options, r.transactionOptions(index), []kgo.Opt{kgo.ClientID(producerID(index))})...)
+		own := []kgo.Opt{kgo.ClientID(producerID(index)), kgo.SeedBrokers(r.seeds(r.ProducerDoors, index)...)}
+		client, err := r.newClient(slices.Concat(options, r.transactionOptions(index), own)...)
 		if err != nil {
 			return err
 		}
@@ -230,6 +234,9 @@ func (p *producer) send(due time.Duration) {
 	call.record = kgo.Record{Key: key, Value: call.record.Value}
 	p.sequence++
 	stamp{uint32(p.index), p.sequence, due}.fill(call.record.Value, p.random.Uint64())
+	if p.run.Events == Payments {
+		makePayments(call.record.Value)
+	}
 	call.producer, call.due, call.event = p, due, fingerprintOf(&call.record)
 	p.run.waiting.Add(1)
 	p.client.TryProduce(context.Background(), &call.record, call.promise)
@@ -259,7 +266,9 @@ func (c *appendCall) finish(record *kgo.Record, err error) {
 		r.startAck.record(c.producer.index, latency)
 	}
 	if r.measures(c.due) {
-		r.ack.record(c.producer.index, latency)
+		if r.ack.record(c.producer.index, latency); r.EachAck != nil && err == nil {
+			r.EachAck(record.Partition, latency)
+		}
 		if r.Light.Producers > 0 && !r.isLight(c.producer.index) {
 			r.realAck.record(c.producer.index, latency)
 		}

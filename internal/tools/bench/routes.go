@@ -74,7 +74,7 @@ func (r *routes) learn(reply *kmsg.MetadataResponse, updated func(partition int3
 			next.broker, next.epoch = gateways[int(p.Partition)%len(gateways)].NodeID, 0
 		case p.Leader < 0:
 			continue
-		case p.LeaderEpoch < known.epoch && known.rewinds < maxRewinds:
+		case known.known && p.LeaderEpoch < known.epoch && known.rewinds < maxRewinds:
 			known.rewinds++
 			continue
 		case r.by == ByOwner && len(p.ISR) > 0:

@@ -52,3 +52,15 @@ func TestEachClientHasTwoGatewaysAndAllNodesAreUsed(t *testing.T) {
 		t.Errorf("they use %v", used)
 	}
 }
+
+// A door's Metadata has no leader epochs.
+func TestAFirstReplyWithoutEpochsIsUsedAtOnce(t *testing.T) {
+	r := newRoutes(ByMap, "producer-0", 1)
+	reply := &kmsg.MetadataResponse{
+		Brokers: []kmsg.MetadataResponseBroker{{NodeID: 7}},
+		Topics:  []kmsg.MetadataResponseTopic{{Partitions: []kmsg.MetadataResponseTopicPartition{{Leader: 7, LeaderEpoch: -1}}}},
+	}
+	if !r.learn(reply, func(int32) {}) || !r.uses(7) {
+		t.Errorf("the reply was taken for an old one: %+v", r.partitions)
+	}
+}

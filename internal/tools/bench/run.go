@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
-	"net"
 	"runtime"
 	"slices"
 	"sync"
@@ -16,6 +15,8 @@ import (
 	"github.com/twmb/franz-go/pkg/kadm"
 	"github.com/twmb/franz-go/pkg/kgo"
 	"golang.org/x/sync/errgroup"
+
+	"driftlog/internal/tools/trash"
 )
 
 const (
@@ -40,6 +41,10 @@ type Target struct {
 	Security []kgo.Opt // TLS and SASL, for every client
 	Meters   []Meter   // one for each node
 	Store    Store     // the nodes' store, to measure R
+	// ProbeBrokers are where new readers begin. By default that is at any broker which the cluster has at the start.
+	ProbeBrokers []string
+	// ProducerDoors and ReaderDoors, if given, are where those clients begin in place of Brokers. The clients are dealt out among them.
+	ProducerDoors, ReaderDoors []string
 	// NewProducer makes a producer of another library, in place of each franz-go one.
 	NewProducer func(topic, clientID string) (Appender, error)
 	// Disturb runs beside the measured window, from its start, and its context ends with it.
@@ -48,7 +53,9 @@ type Target struct {
 	Progress io.Writer
 	// EachSecond is called for each in the measured window.
 	EachSecond func(Second)
-	Share      Share
+	// EachAck is called, from many goroutines, for each append that was due in that window and did not fail.
+	EachAck func(partition int32, took time.Duration)
+	Share   Share
 }
 
 // A Second is the appends that were answered in one, and how many were unanswered at its end.
@@ -56,17 +63,17 @@ type Second struct {
 	Ack            Percentiles
 	AckedPerSecond float64
 	Waiting        int64
+	// ReadPerSecond is by all groups together.
+	ReadPerSecond float64
 }
 
 type run struct {
 	Workload
 	Target
-	topic string
-	start atomic.Pointer[time.Time]
-	keys  zipf
-	// allBrokers are those that the cluster had at the start.
-	allBrokers []string
-	dialer     dialer
+	topic  string
+	start  atomic.Pointer[time.Time]
+	keys   zipf
+	dialer dialer
 
 	producers   []*producer
 	groups      []*group // the live ones, the late ones, and then those that lag
@@ -113,15 +120,17 @@ func Run(ctx context.Context, w Workload, target Target) (*Report, error) {
 	if err != nil {
 		return nil, err
 	}
-	for _, broker := range brokers {
-		r.allBrokers = append(r.allBrokers, net.JoinHostPort(broker.Host, fmt.Sprint(broker.Port)))
+	if len(target.ProbeBrokers) == 0 {
+		for _, broker := range brokers {
+			r.ProbeBrokers = append(r.ProbeBrokers, addressOf(broker.Host, broker.Port))
+		}
 	}
 	report := &Report{Workload: w.Name, Brokers: len(brokers)}
 	if report.CreateTopicMillis, err = r.createTopic(ctx, admin); err != nil {
 		return nil, err
 	}
 	if r.Share.whole() {
-		defer r.cleanUp(ctx, admin)
+		defer r.cleanUp(ctx, client)
 	}
 
 	err = r.drive(ctx, admin, report)
@@ -312,11 +321,16 @@ func (r *run) stopClients() {
 	r.probing.Wait()
 }
 
-func (r *run) cleanUp(ctx context.Context, admin *kadm.Client) {
+func (r *run) cleanUp(ctx context.Context, client *kgo.Client) {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), cleanUpTimeout)
 	defer cancel()
-	if _, err := admin.DeleteTopic(ctx, r.topic); err != nil {
+	admin := kadm.NewClient(client)
+	if deleted, err := admin.DeleteTopic(ctx, r.topic); err != nil {
 		r.logf("topic %s is left behind: %v", r.topic, err)
+	} else if kept, _ := trash.Find(ctx, client, r.topic, deleted.ID); kept != nil { // other brokers have no trash
+		if err := trash.Purge(ctx, client, kept.ID); err != nil {
+			r.logf("topic %s is left in the trash: %v", r.topic, err)
+		}
 	}
 	var names []string
 	for _, g := range r.groups {
@@ -348,7 +362,7 @@ func (r *run) showProgress(ctx context.Context) {
 		if !r.measures(last.at) {
 			phase += "  warming up"
 		} else if r.EachSecond != nil {
-			r.EachSecond(Second{recent, float64(now.acked-last.acked) / seconds, r.waiting.Load()})
+			r.EachSecond(Second{recent, float64(now.acked-last.acked) / seconds, r.waiting.Load(), float64(now.read-last.read) / seconds})
 		}
 		r.logf("%3.0f of %.0f s  acked %7.0f/s  read %8.0f/s  waiting %6d  failed %d  %s",
 			now.at.Seconds(), r.end().Seconds(), float64(now.acked-last.acked)/seconds,

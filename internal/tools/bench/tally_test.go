@@ -45,6 +45,7 @@ func (s shares) serves(share int, r *kgo.Record) {
 }
 
 func TestSharesTogetherTellRightAnswersFromWrong(t *testing.T) {
+	t.Parallel()
 	damaged := stored(70)
 	damaged.Value[63] ^= 1
 	for _, c := range []struct {
@@ -72,6 +73,7 @@ func TestSharesTogetherTellRightAnswersFromWrong(t *testing.T) {
 }
 
 func TestASkipIsOneWrongAnswerAndHidesNoOther(t *testing.T) {
+	t.Parallel()
 	for _, c := range []struct {
 		name  string
 		wrong int64
@@ -140,6 +142,7 @@ func (s shares) acksBut(failed ...int64) {
 }
 
 func TestABlockThatHoldsAFailedAppendIsCheckedToo(t *testing.T) {
+	t.Parallel()
 	forget := func(s shares) { s[0].recent = nil }
 	overflow := func(s shares) {
 		forget(s)

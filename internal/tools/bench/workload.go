@@ -15,6 +15,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"maps"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -25,7 +26,7 @@ import (
 	"driftlog/internal/textio"
 )
 
-// A Workload is a load and the cluster that it is meant for. docs/benchmarks.md lists the fields.
+// A Workload is a load and the cluster that it is meant for. README.md lists the fields.
 type Workload struct {
 	Name  string `yaml:"-"`
 	About string `yaml:"about"`
@@ -51,9 +52,12 @@ type Workload struct {
 	Transactions Transactions  `yaml:"transactions"`
 	Linger       time.Duration `yaml:"linger"`
 	EventBytes   int           `yaml:"event_bytes"`
+	Events       Events        `yaml:"events"`
 	Keys         int           `yaml:"keys"`
 	ZipfExponent float64       `yaml:"zipf_exponent"`
 	StockClients bool          `yaml:"stock_clients"` // false gives them RecommendedOptions
+	// Compression is the producers' codec. Without it stock franz-go uses snappy, and other producers none.
+	Compression string `yaml:"compression"`
 	// MaxBufferedMiB bounds what all franz-go producers together hold for a cluster that has stalled.
 	// An event that does not fit is a failed append: waiting for room would close the loop.
 	MaxBufferedMiB int `yaml:"max_buffered_mib"`
@@ -108,6 +112,7 @@ type Cluster struct {
 	Cores         int           `yaml:"cores"` // a node; 0 leaves nodes unpinned
 	Zones         int           `yaml:"zones"` // over which the nodes are spread; 0 for none
 	TLS           bool          `yaml:"tls"`   // between clients and nodes, and between nodes and the store
+	Door          bool          `yaml:"door"`  // between clients and nodes; its processor time is not counted
 	Memory        string        `yaml:"memory"`
 	NodeFlags     string        `yaml:"node_flags"`
 	StoreFlags    string        `yaml:"store_flags"`     // of "driftlog store", whose latency is 30 to 150 ms otherwise
@@ -165,7 +170,7 @@ func (w *Workload) merge(text []byte) error {
 	var fields *yaml.TypeError
 	switch {
 	case errors.As(err, &fields):
-		return fmt.Errorf("%s; docs/benchmarks.md lists the fields", strings.Join(fields.Errors, "; "))
+		return fmt.Errorf("%s; internal/tools/bench/README.md lists the fields", strings.Join(fields.Errors, "; "))
 	case errors.Is(err, io.EOF):
 		return nil
 	}
@@ -203,6 +208,10 @@ func (w *Workload) validate() error {
 		return errors.New("transactions go with no light producers, ramp or burst")
 	case w.Ramp < 0 || w.Ramp > w.end() || w.Probes < 0:
 		return errors.New("ramp must fit in the run, and probes cannot be negative")
+	case w.Compression != "" && !slices.Contains(slices.Collect(maps.Keys(codecs)), w.Compression):
+		return errors.New("compression must be none, gzip, snappy, lz4 or zstd")
+	case w.Events != Payments && w.Events != Random:
+		return errors.New("events must be payments or random")
 	case w.EventBytes < stampBytes:
 		return fmt.Errorf("event_bytes must be at least %d", stampBytes)
 	case w.Members > int(w.Partitions):

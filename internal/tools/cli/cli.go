@@ -8,6 +8,8 @@ import (
 	"fmt"
 	"os"
 	"os/signal"
+	"regexp"
+	"strings"
 	"syscall"
 
 	"github.com/dustin/go-humanize"
@@ -63,9 +65,14 @@ type ByteSize int64
 func (b *ByteSize) String() string { return humanize.IBytes(uint64(*b)) }
 func (b *ByteSize) Type() string   { return "size" }
 
+// thousands matches a size whose commas cannot be decimal ones. The parser drops all commas, and would read 1,5MB as 15 MB.
+var thousands = regexp.MustCompile(`^\d{1,3}((,\d{3}){2,}[^,\d][^,]*|(,\d{3})+ ?[bB]?)$`)
+
 func (b *ByteSize) Set(text string) error {
 	n, err := humanize.ParseBytes(text)
-	if err != nil || n >= 1<<62 {
+	if strings.Contains(text, ",") && !thousands.MatchString(text) {
+		return errors.New("write a fraction with a point, as in 1.5GiB")
+	} else if err != nil || n >= 1<<62 {
 		return errors.New("want a size such as 512MiB or 2GiB")
 	}
 	*b = ByteSize(n)

@@ -10,11 +10,14 @@ import (
 )
 
 // These name flags' annotations.
-const neverEmpty, together, oneOf, fromVariable = "never-empty", "together", "one-of", "from-variable"
+const neverEmpty, together, oneOf, fromVariable, noVariable = "never-empty", "together", "one-of", "from-variable", "no-variable"
 
 // NeverEmpty marks flags that say what a command acts on. An empty value, as from an unset shell variable,
 // is then an error, where it would otherwise mean everything, or something else.
 func NeverEmpty(flags *pflag.FlagSet, names ...string) { annotate(flags, neverEmpty, names) }
+
+// NoVariable marks flags that the environment never supplies, since their variables mean something else to another command.
+func NoVariable(flags *pflag.FlagSet, names ...string) { annotate(flags, noVariable, names) }
 
 // Together marks flags that answer one question. If the command line has any of them, the environment supplies none.
 func Together(flags *pflag.FlagSet, names ...string) { annotate(flags, together, names) }
@@ -40,7 +43,7 @@ func FlagsFromEnvironment(flags *pflag.FlagSet) (err error) {
 	flags.VisitAll(func(f *pflag.Flag) {
 		if f.Changed {
 			givenAs[f.Name] = "--" + f.Name
-		} else if !slices.ContainsFunc(f.Annotations[together], flags.Changed) {
+		} else if f.Annotations[noVariable] == nil && !slices.ContainsFunc(f.Annotations[together], flags.Changed) {
 			open = append(open, f)
 		}
 	})

@@ -90,7 +90,7 @@ func (d *Demo) Wait() {
 }
 
 func (d *Demo) connect(options ...kgo.Opt) (*kgo.Client, error) {
-	client, err := kgo.NewClient(append(append(bench.RecommendedOptions(), kgo.SeedBrokers(d.cluster.Brokers()...)), options...)...)
+	client, err := kgo.NewClient(append(append(bench.RecommendedOptions(), kgo.SeedBrokers(d.cluster.Seeds()...)), options...)...)
 	if err == nil {
 		d.clients = append(d.clients, client)
 	}

@@ -23,7 +23,7 @@ import (
 	"driftlog/internal/store"
 	"driftlog/internal/store/driver"
 	"driftlog/internal/store/race"
-	"driftlog/internal/store/s3"
+	"driftlog/internal/store/remote"
 )
 
 const (
@@ -77,8 +77,8 @@ func Run(ctx context.Context, bucket store.Bucket, mended bool) []Finding {
 		run  func(context.Context) (Verdict, string)
 	}{
 		{"access", e.access}, {"put-if-absent", e.race}, {"consistency", e.consistency},
-		{"checksums", e.checksums}, {"latency", e.latency}, {"lifecycle rules", e.lifecycle}, {"versioning", e.versioning},
-		{"nodes' findings", e.records},
+		{"checksums", e.checksums}, {"encryption", e.encryption}, {"latency", e.latency},
+		{"lifecycle rules", e.lifecycle}, {"versioning", e.versioning}, {"soft delete", e.softDelete}, {"nodes' findings", e.records},
 	} {
 		checkCtx, cancel := context.WithTimeout(ctx, checkTimeout)
 		verdict, detail := check.run(checkCtx)
@@ -121,13 +121,13 @@ func (e *exam) access(ctx context.Context) (Verdict, string) {
 }
 
 func (e *exam) checksums(context.Context) (Verdict, string) {
-	switch checker, has := e.bucket.(s3.Checker); {
+	switch checker, has := e.bucket.(remote.Checker); {
 	case !has:
 		return OK, "this kind of store needs none"
 	case !checker.ChecksBodies():
-		return Warning, "the store does not check a put's CRC32C, so a body that is damaged on the way is found out only when it is read"
+		return Warning, "the store does not check a put's checksum, so a body that is damaged on the way is found out only when it is read"
 	}
-	return OK, "a put that does not match its CRC32C is refused"
+	return OK, "a put that does not match its checksum is refused"
 }
 
 func (e *exam) race(ctx context.Context) (Verdict, string) {

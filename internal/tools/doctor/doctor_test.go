@@ -32,7 +32,7 @@ func TestASoundStorePassesAndIsLeftEmpty(t *testing.T) {
 	bucket := driver.NewMemory()
 	findings := Run(t.Context(), bucket, false)
 	left, _ := bucket.List(t.Context(), "", "", 1)
-	if len(left) > 0 || len(findings) != 8 || slices.ContainsFunc(findings, func(f Finding) bool { return f.Verdict == Failed }) {
+	if len(left) > 0 || len(findings) != 10 || slices.ContainsFunc(findings, func(f Finding) bool { return f.Verdict == Failed }) {
 		t.Fatalf("%+v, leaving %v", findings, left)
 	}
 	wantFinding(t, findings, "put-if-absent", OK, "cannot prove")

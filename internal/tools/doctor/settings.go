@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"strings"
 
+	"driftlog/internal/store/remote"
 	"driftlog/internal/store/s3"
 )
 
@@ -15,13 +16,13 @@ const (
 )
 
 func (e *exam) lifecycle(ctx context.Context) (Verdict, string) {
-	settings, has := e.bucket.(s3.Settings)
+	settings, has := e.bucket.(remote.Settings)
 	if !has {
 		return OK, "this kind of store has none"
 	}
 	rules, err := settings.LifecycleRules(ctx)
-	if expiry := settings.Expiry(); err != nil && expiry != "" {
-		return Failed, fmt.Sprintf("a rule expires new objects (%s): %s", expiry, expiryHarm)
+	if b, isS3 := e.bucket.(*s3.Bucket); err != nil && isS3 && b.Expiry() != "" {
+		return Failed, fmt.Sprintf("a rule expires new objects (%s): %s", b.Expiry(), expiryHarm)
 	} else if err != nil {
 		return Warning, fmt.Sprintf("cannot be read (%v): make sure that none expires or archives objects below the prefix", err)
 	}
@@ -44,17 +45,34 @@ func (e *exam) lifecycle(ctx context.Context) (Verdict, string) {
 }
 
 func (e *exam) versioning(ctx context.Context) (Verdict, string) {
-	settings, has := e.bucket.(s3.Settings)
+	settings, has := e.bucket.(remote.Settings)
 	if !has {
 		return OK, "this kind of store has none"
 	}
+	_, isS3 := e.bucket.(*s3.Bucket)
 	switch versioning, err := settings.Versioning(ctx); {
 	case err != nil:
 		return Warning, fmt.Sprintf("cannot be read (%v): make sure that it has never been on", err)
-	case versioning == s3.VersioningOn:
+	case versioning == remote.VersioningOn && !isS3:
+		return Warning, "is on, so deleting frees no space: turn it off, or add a lifecycle rule that deletes only old versions"
+	case versioning == remote.VersioningOn:
 		return Warning, "is on, so deleting frees no space: " + versioningAdvice
-	case versioning == s3.VersioningSuspended:
+	case versioning == remote.VersioningSuspended:
 		return Warning, "is suspended, so every delete still leaves a marker, millions a day for a busy lane, which slow listings: " + versioningAdvice
+	}
+	return OK, "off"
+}
+
+func (e *exam) softDelete(ctx context.Context) (Verdict, string) {
+	deleter, has := e.bucket.(remote.SoftDeleter)
+	if !has {
+		return OK, "this kind of store has none"
+	}
+	switch kept, err := deleter.SoftDelete(ctx); {
+	case err != nil:
+		return Warning, fmt.Sprintf("cannot be read (%v): make sure that it is off", err)
+	case kept > 0:
+		return Warning, fmt.Sprintf("is on, so each segment, which is needed for seconds, is billed for %.0f days: turn it off", kept.Hours()/24)
 	}
 	return OK, "off"
 }

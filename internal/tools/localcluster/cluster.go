@@ -1,4 +1,4 @@
-// Package localcluster runs the local store and Driftlog nodes as child processes on this machine,
+// Package localcluster runs the local store, nodes and doors as child processes on this machine,
 // for "driftlog dev", for benchmarks and for tests that kill, pause and restart them.
 //
 // Every process listens on loopback and logs to a file of its own. On Linux none outlives the
@@ -31,6 +31,8 @@ type Config struct {
 	Node  Options // what every new node begins with
 	// Ports of the first node, which later ones count up from. With 0, free ports are chosen.
 	KafkaPort, HTTPPort int
+	// Door has nodes listen for doors, and starts one. It then has KafkaPort, and the nodes have free ports.
+	Door bool
 
 	Latency   localstore.Span // of the local store
 	InMemory  bool
@@ -55,6 +57,7 @@ type Cluster struct {
 
 	mu    sync.Mutex
 	nodes []*Node
+	doors []*Door
 }
 
 // A Node is a "driftlog node" process. Its Name is also its access key id at the local store, and
@@ -62,9 +65,10 @@ type Cluster struct {
 type Node struct {
 	Process
 	KafkaAddr, PeerAddr, HTTPAddr string
+	DoorAddr                      string // empty without Config.Door
 }
 
-// Start starts the store, then all nodes at once, and returns when all are ready.
+// Start starts the store, then all nodes at once, then any door, and returns when all are ready.
 func Start(ctx context.Context, config Config) (*Cluster, error) {
 	self, err := os.Executable()
 	if err != nil {
@@ -73,11 +77,18 @@ func Start(ctx context.Context, config Config) (*Cluster, error) {
 	config.Binary = cmp.Or(config.Binary, self)
 	c := &Cluster{config: config, StoreURL: config.StoreURL, StoreEndpoint: config.StoreEndpoint}
 	err = os.MkdirAll(c.LogDir(), 0o755)
+	if err == nil && config.Door && config.KafkaPort != 0 {
+		c.ports.door = config.KafkaPort
+		err = checkFree(config.KafkaPort) // before anything has started
+	}
 	if err == nil && c.StoreURL == "" {
 		err = c.startStore(ctx)
 	}
 	if err == nil {
 		_, err = c.AddNodes(ctx, config.Nodes)
+	}
+	if err == nil && config.Door && config.Nodes > 0 {
+		err = c.startDoor(ctx)
 	}
 	if err != nil {
 		_ = c.Stop() // the first error is the one that explains
@@ -123,10 +134,16 @@ func (c *Cluster) NewNode() (*Node, error) {
 	defer c.mu.Unlock()
 	n := &Node{}
 	c.describe(&n.Process, fmt.Sprintf("node-%d", len(c.nodes)+1), c.config.Node)
-	for _, each := range []struct {
+	type listener struct {
 		address *string
 		port    int
-	}{{&n.KafkaAddr, c.config.KafkaPort}, {&n.HTTPAddr, c.config.HTTPPort}, {&n.PeerAddr, 0}} {
+	}
+	listeners := []listener{{&n.KafkaAddr, c.config.KafkaPort}, {&n.HTTPAddr, c.config.HTTPPort}, {&n.PeerAddr, 0}}
+	if c.config.Door {
+		listeners[0].port = 0
+		listeners = append(listeners, listener{&n.DoorAddr, 0})
+	}
+	for _, each := range listeners {
 		if each.port != 0 {
 			each.port += len(c.nodes)
 		}
@@ -136,6 +153,9 @@ func (c *Cluster) NewNode() (*Node, error) {
 		}
 	}
 	n.args = []string{"node", "--store", c.StoreURL, "--listen", n.KafkaAddr, "--peer-listen", n.PeerAddr, "--http", n.HTTPAddr}
+	if c.config.Door {
+		n.args = append(n.args, "--door-listen", n.DoorAddr)
+	}
 	if c.StoreEndpoint != "" {
 		n.args = append(n.args, "--s3-endpoint", c.StoreEndpoint)
 	}
@@ -177,11 +197,11 @@ func StartNodes(ctx context.Context, nodes ...*Node) error {
 	return cmp.Or(together(nodes, func(n *Node) error { return n.Restart(ctx) })...)
 }
 
-func together(nodes []*Node, do func(*Node) error) []error {
-	errs := make([]error, len(nodes))
+func together[P any](processes []P, do func(P) error) []error {
+	errs := make([]error, len(processes))
 	var all sync.WaitGroup
-	for i, n := range nodes {
-		all.Go(func() { errs[i] = do(n) })
+	for i, p := range processes {
+		all.Go(func() { errs[i] = do(p) })
 	}
 	all.Wait()
 	return errs
@@ -215,10 +235,11 @@ func (c *Cluster) KillNodes() {
 	})
 }
 
-// Stop terminates the running nodes and then the store. It reports those that did not exit with 0.
+// Stop terminates the running doors, then the nodes, and then the store. It reports those that did not exit with 0.
 func (c *Cluster) Stop() error {
 	defer c.ports.free()
-	errs := together(c.Running(), (*Node).Terminate)
+	doors := slices.DeleteFunc(c.Doors(), func(d *Door) bool { return !d.Running() })
+	errs := slices.Concat(together(doors, (*Door).Terminate), together(c.Running(), (*Node).Terminate))
 	if c.Store != nil && c.Store.Running() {
 		errs = append(errs, c.Store.Terminate())
 	}

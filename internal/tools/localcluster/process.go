@@ -196,7 +196,7 @@ func (p *Process) WaitReady(ctx context.Context) error {
 	return nil
 }
 
-// Ready asks once: a node at /readyz, the store at its admin API.
+// Ready asks once: a node or a door at /readyz, the store at its admin API.
 func (p *Process) Ready(ctx context.Context) bool {
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()

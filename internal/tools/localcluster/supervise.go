@@ -11,7 +11,7 @@ import (
 // restartPause keeps a process that fails at once from spinning.
 const restartPause = time.Second
 
-// Supervise starts the store and the present nodes again whenever one ends, until ctx does.
+// Supervise starts the store and the present nodes and doors again whenever one ends, until ctx does.
 // It tells report why each ended, from several goroutines.
 func (c *Cluster) Supervise(ctx context.Context, report func(error)) {
 	var all sync.WaitGroup
@@ -20,6 +20,9 @@ func (c *Cluster) Supervise(ctx context.Context, report func(error)) {
 	}
 	for _, n := range c.Nodes() {
 		all.Go(func() { n.supervise(ctx, report) })
+	}
+	for _, d := range c.Doors() {
+		all.Go(func() { d.supervise(ctx, report) })
 	}
 	all.Wait()
 }

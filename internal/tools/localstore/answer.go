@@ -40,6 +40,7 @@ var (
 	errConflict           = s3Error{409, "ConditionalRequestConflict", "An injected conflict. Try again."}
 	errPreconditionFailed = s3Error{412, "PreconditionFailed", "A condition of the request does not hold."}
 	errInvalidRange       = s3Error{416, "InvalidRange", "The range starts past the end of the object."}
+	errKeyBusy            = s3Error{429, "SlowDown", "The key is over the rate limit for object mutation."}
 	errInternal           = s3Error{500, "InternalError", "An injected error. Try again."}
 	errNotImplemented     = s3Error{501, "NotImplemented", "The local store does not serve this call."}
 	errSlowDown           = s3Error{503, "SlowDown", "The request rate is over the limit."}

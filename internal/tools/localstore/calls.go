@@ -170,16 +170,25 @@ func (s *Server) deleteObjects(req *request) (*answer, error) {
 	}
 	var deletes errgroup.Group
 	deletes.SetLimit(parallelDeletes)
+	type refusal struct{ Key, Code, Message string }
+	var deleted []entry
+	var refused []refusal
 	for _, o := range asked.Object {
+		if !s.injector.mayDelete(req, o.Key) {
+			refused = append(refused, refusal{o.Key, errKeyBusy.code, errKeyBusy.message})
+			continue
+		}
+		deleted = append(deleted, o)
 		deletes.Go(func() error { return s.objects.delete(req.bucket + "/" + o.Key) })
 	}
 	type DeleteResult struct {
 		Namespace string `xml:"xmlns,attr"`
 		Deleted   []entry
+		Error     []refusal
 	}
-	result := DeleteResult{Namespace: s3Namespace}
+	result := DeleteResult{Namespace: s3Namespace, Error: refused}
 	if !asked.Quiet {
-		result.Deleted = asked.Object
+		result.Deleted = deleted
 	}
 	return xmlAnswer(http.StatusOK, result), deletes.Wait()
 }

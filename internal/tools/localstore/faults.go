@@ -49,9 +49,15 @@ type Faults struct {
 	TransferMBps float64 `json:"transfer_mbps,omitempty"`
 	// RateLimit is in requests a second, for all who suffer it together. The rest get 503 SlowDown.
 	RateLimit float64 `json:"rate_limit,omitempty"`
+	// KeyWriteRate is in writes a second to any one key, of which Google takes 1. A put or a delete that comes sooner gets 429.
+	KeyWriteRate float64 `json:"key_write_rate,omitempty"`
 
 	// ConflictShare of conditional writes get 409, and are not applied.
 	ConflictShare float64 `json:"conflict_share,omitempty"`
+	// OverlapConflictShare of those that arrive while another to their key is under way get 409 too.
+	// InStepShare of those are as slow as that one, and so gain nothing by being copies of it.
+	OverlapConflictShare float64 `json:"overlap_conflict_share,omitempty"`
+	InStepShare          float64 `json:"in_step_share,omitempty"`
 	// ErrorBeforeShare get 500, and are not applied. ErrorAfterShare are applied, and get 500.
 	ErrorBeforeShare float64 `json:"error_before_share,omitempty"`
 	ErrorAfterShare  float64 `json:"error_after_share,omitempty"`
@@ -80,13 +86,13 @@ func (f *Faults) validate() error {
 			return fmt.Errorf("%q is not a kind of request, such as %q or %q", kind, Put, Get)
 		}
 	}
-	for _, share := range []float64{f.TailShare, f.ConflictShare, f.ErrorBeforeShare, f.ErrorAfterShare,
+	for _, share := range []float64{f.TailShare, f.ConflictShare, f.OverlapConflictShare, f.InStepShare, f.ErrorBeforeShare, f.ErrorAfterShare,
 		f.LostAnswerShare, f.SilentShare, f.LateWriteShare, f.DamagedBodyShare} {
 		if share < 0 || share > 1 {
 			return fmt.Errorf("a share of requests runs from 0 to 1, not %v; one percent is 0.01", share)
 		}
 	}
-	if f.TransferMBps < 0 || f.RateLimit < 0 {
+	if f.TransferMBps < 0 || f.RateLimit < 0 || f.KeyWriteRate < 0 {
 		return fmt.Errorf("a rate cannot be negative; 0 means no limit")
 	}
 	for _, other := range f.Also {
@@ -109,6 +115,8 @@ type fate struct {
 	mishap         Outcome // empty if there is none
 	lateBy         time.Duration
 	damagedBit     int64
+	// ahead is the fate of the conditional write to its key that was under way when it came, if it is one too.
+	ahead *fate
 }
 
 // leg is the time that half of the round trip takes, with a body of the given size.
@@ -125,17 +133,19 @@ type injector struct {
 	inForce  map[string][]*activeFaults // by client: its Faults, and then their Also
 	changed  chan struct{}              // closed and replaced when inForce changes
 	byClient map[string]*rand.Rand      // so that one client's draws do not depend on the others' timing
+	writing  map[string]*fate           // by subject: the first conditional write that is under way
 }
 
 type activeFaults struct {
 	Faults
 	limiter *rate.Limiter
+	written keyLimit
 }
 
 func newInjector(seed uint64, latency Span) *injector {
 	return &injector{
 		seed: seed, latency: latency,
-		inForce: map[string][]*activeFaults{}, changed: make(chan struct{}), byClient: map[string]*rand.Rand{},
+		inForce: map[string][]*activeFaults{}, changed: make(chan struct{}), byClient: map[string]*rand.Rand{}, writing: map[string]*fate{},
 	}
 }
 
@@ -214,10 +224,24 @@ func (in *injector) draw(req *request) fate {
 		in.byClient[client] = random
 	}
 	drawn := fate{latency: in.latency.draw(random)}
+	if req.isConditionalWrite() {
+		if drawn.ahead = in.writing[req.subject()]; drawn.ahead == nil {
+			in.writing[req.subject()] = &drawn
+		}
+	}
 	for _, active := range in.covering(req) {
 		active.worsen(&drawn, req, random)
 	}
 	return drawn
+}
+
+// applied ends the time for which a request is under way at its key.
+func (in *injector) applied(req *request, drawn fate) {
+	if req.isConditionalWrite() && drawn.ahead == nil {
+		in.mu.Lock()
+		defer in.mu.Unlock()
+		delete(in.writing, req.subject())
+	}
 }
 
 func (f *activeFaults) worsen(drawn *fate, req *request, random *rand.Rand) {
@@ -226,6 +250,9 @@ func (f *activeFaults) worsen(drawn *fate, req *request, random *rand.Rand) {
 	if strikes(f.TailShare) {
 		drawn.latency += f.TailDelay.draw(random)
 	}
+	if drawn.ahead != nil && strikes(f.InStepShare) {
+		drawn.latency = drawn.ahead.latency
+	}
 	if f.TransferMBps > 0 {
 		drawn.secondsPerByte = max(drawn.secondsPerByte, 1/(f.TransferMBps*1e6))
 	}
@@ -233,7 +260,9 @@ func (f *activeFaults) worsen(drawn *fate, req *request, random *rand.Rand) {
 	case drawn.mishap != "":
 	case f.limiter != nil && !f.limiter.Allow():
 		drawn.mishap = Throttled
-	case req.isConditionalWrite() && strikes(f.ConflictShare):
+	case req.key != "" && req.kind.changesObjects() && !f.written.allow(req.name(), f.KeyWriteRate, time.Now()):
+		drawn.mishap = KeyBusy
+	case req.isConditionalWrite() && strikes(f.ConflictShare), drawn.ahead != nil && strikes(f.OverlapConflictShare):
 		drawn.mishap = Conflict
 	case strikes(f.ErrorBeforeShare):
 		drawn.mishap = ErrorBefore

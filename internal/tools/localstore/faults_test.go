@@ -250,3 +250,30 @@ func TestABodyThatWasCutShortIsNotStored(t *testing.T) {
 		t.Fatalf("it said %q, and holds %d objects", said, f.Stats().Objects)
 	}
 }
+
+func TestACopyOfAWriteThatIsUnderWayCanConflictOrKeepInStep(t *testing.T) {
+	copies := func(b bubble) (statuses []int, took []time.Duration) {
+		began, answers := time.Now(), make(chan int)
+		for range 3 {
+			go func() { answers <- b.call("node", http.MethodPut, "slot", "body") }()
+		}
+		for range 3 {
+			statuses, took = append(statuses, <-answers), append(took, time.Since(began))
+		}
+		slices.Sort(statuses)
+		return statuses, took
+	}
+	inBubble(t, Config{Latency: DefaultLatency, Faults: Faults{OverlapConflictShare: 1}}, func(t *testing.T, b bubble) {
+		if statuses, _ := copies(b); !slices.Equal(statuses, []int{200, 409, 409}) {
+			t.Errorf("three copies got %v", statuses)
+		}
+		if status := b.call("node", http.MethodPut, "slot", "body"); status != 412 {
+			t.Errorf("a later one got %d", status)
+		}
+	})
+	inBubble(t, Config{Latency: DefaultLatency, Faults: Faults{InStepShare: 1}}, func(t *testing.T, b bubble) {
+		if statuses, took := copies(b); !slices.Equal(statuses, []int{200, 412, 412}) || took[0] != took[2] {
+			t.Errorf("three copies got %v after %v", statuses, took)
+		}
+	})
+}

@@ -188,6 +188,7 @@ func (s *Server) exchange(r *http.Request) *answer {
 		return nil
 	}
 	a, outcome := s.applyAsFated(req, drawn)
+	s.injector.applied(req, drawn)
 	s.counters.count(req, outcome, req.body.size(), a.length)
 	if outcome == Silent {
 		s.wait(nil, gone)
@@ -209,6 +210,8 @@ func (s *Server) applyAsFated(req *request, drawn fate) (*answer, Outcome) {
 		return s.apply(req), DamagedBody
 	case Throttled:
 		return errorAnswer(errSlowDown), Throttled
+	case KeyBusy:
+		return errorAnswer(errKeyBusy), KeyBusy
 	case Conflict:
 		return errorAnswer(errConflict), Conflict
 	case ErrorAfter, LostAnswer, Silent:

@@ -30,6 +30,7 @@ const (
 // Outcomes that Faults cause.
 const (
 	Throttled   Outcome = "throttled"
+	KeyBusy     Outcome = "key-busy"
 	Conflict    Outcome = "conflict"
 	ErrorBefore Outcome = "error-before"
 	ErrorAfter  Outcome = "error-after"

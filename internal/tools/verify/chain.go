@@ -206,7 +206,7 @@ func (c *laneAudit) decodeSlot(at format.Position, object []byte) (s slot) {
 		}
 		err := checkBatches(object, run.Partition, ref)
 		if err == nil {
-			err = checkParts(&run, object[ref.At:][:ref.Length])
+			err = cmp.Or(checkParts(&run, object[ref.At:][:ref.Length]), checkSequences(&run, object[ref.At:][:ref.Length]))
 		}
 		if err != nil {
 			s.err, s.badRuns = err, append(s.badRuns, from)
@@ -254,21 +254,27 @@ func (c *laneAudit) olderAndNewest(states []*fold.State) (older, newest *fold.St
 
 // checkEpochs is rule 4: every open record and every closing seal is kept for ever.
 func (c *laneAudit) checkEpochs() {
-	for epoch := range c.lastEpoch + 1 {
+	var first format.Epoch
+	for epoch, open := range c.opens {
+		if open.Founds() {
+			first = max(first, epoch)
+		}
+	}
+	for epoch := first; epoch <= c.lastEpoch; epoch++ {
 		if _, listed := c.opens[epoch]; !listed {
 			c.readOpens(c.unlisted(format.OpenKey(c.id, epoch)))
 		}
 		open, sound := c.opens[epoch]
 		closing := format.Position{Epoch: epoch - 1, Slot: open.ClosingSeal}
-		if sound && epoch > 0 {
+		if sound && epoch > first {
 			c.fetchSlots(closing)
 		}
 		switch s, there := c.slots[closing]; {
 		case !sound:
 			c.problem(format.OpenKey(c.id, epoch), errMissing)
-		case epoch > 0 && !there:
+		case epoch > first && !there:
 			c.problem(format.SlotKey(c.id, closing), errors.New("missing: a closing seal, without which a zombie could write here"))
-		case epoch > 0 && !s.sealed():
+		case epoch > first && !s.sealed():
 			c.problem(format.SlotKey(c.id, closing), format.Damaged("not the seal that the next epoch's open record names"))
 		}
 	}

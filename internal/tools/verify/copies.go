@@ -56,7 +56,7 @@ func hasKey(listing []store.Object, key string) bool {
 
 func (a *audit) checkIDBlocks() {
 	copies := a.list(format.IDBlockCopiesPrefix)
-	for range a.readWithCopies(a.list(format.IDBlocksPrefix), copies, format.KindIDBlock) { // a claim is only an envelope
+	for range a.readWithCopies(a.list(format.IDBlocksPrefix), copies, format.KindIDBlock) { // a claim refers to nothing
 	}
 }
 

@@ -24,8 +24,9 @@ type pack struct {
 	// reaches has the [format.Ref.AbortReach] of each section that has aborts.
 	reaches        map[format.Partition]int64
 	unlistedAborts []extent
-	// cleaned says that some batch has more offsets than events, and produced that some has a producer.
+	// cleaned says that some batch has more offsets than events and was not imported, and produced that some has a producer.
 	cleaned, produced bool
+	hasRows           bool
 	needed            bool
 }
 
@@ -69,12 +70,15 @@ func (a *audit) checkPack(key string, object []byte) *pack {
 			p.reaches[section.Partition] = archive.ReachOf(aborts, chunks[len(chunks)-1].End)
 		}
 		for _, chunk := range chunks {
-			if err := p.checkChunk(object, section.Partition, chunk, format.AbortsIn(aborts, chunk.Base, chunk.End)); err != nil {
+			if err := p.checkChunk(object, section.Partition, chunk, format.AbortsIn(aborts, chunk.Base, chunk.End), head.Merged); err != nil {
 				a.problem(key, err)
 				p.badChunks = append(p.badChunks, extent{section.Partition, chunk.Base, chunk.End})
 			}
 			end += int(chunk.Length)
 		}
+	}
+	if head.Merged && !p.hasRows && len(p.badChunks) == 0 {
+		a.problem(key, format.Damaged("says that it has merged batches, and none has its rows"))
 	}
 	for pages := object[min(end, len(object)):]; len(pages) > 0; {
 		if _, err := format.DecodePage(pages); err != nil {
@@ -88,7 +92,7 @@ func (a *audit) checkPack(key string, object []byte) *pack {
 }
 
 // checkChunk notes a stand-in, which is followed only if a partition still needs it.
-func (p *pack) checkChunk(object []byte, partition format.Partition, chunk format.Ref, aborts []format.Abort) error {
+func (p *pack) checkChunk(object []byte, partition format.Partition, chunk format.Ref, aborts []format.Abort, merged bool) error {
 	size := int64(len(object))
 	data := object[min(chunk.At, size):min(chunk.At+chunk.Length, size)]
 	s, err := format.DecodeStandIn(data)
@@ -96,10 +100,13 @@ func (p *pack) checkChunk(object []byte, partition format.Partition, chunk forma
 		if err := checkBatches(object, partition, chunk); err != nil {
 			return err
 		}
-		for b, rest := batch.First(data), data; b != nil; b = batch.First(rest) {
-			rest = rest[len(b):]
-			p.cleaned = p.cleaned || b.NextOffset()-b.BaseOffset() != int64(b.Count())
-			p.produced = p.produced || (b.Idempotent() || b.Transactional()) && !b.Control()
+		if _, err := checkMerged(partition, data, merged); err != nil {
+			return err
+		}
+		for b, rows := range batch.All(data) {
+			p.cleaned = p.cleaned || b.Span() != int64(b.Count()) && !b.Imported()
+			p.hasRows = p.hasRows || rows != nil
+			p.produced = p.produced || rows != nil || (b.Idempotent() || b.Transactional()) && !b.Control()
 		}
 		return p.checkAborts(partition, aborts, data)
 	}
@@ -120,8 +127,8 @@ func checkBatches(object []byte, p format.Partition, ref format.Ref) error {
 		return wrong("wrong checksum")
 	}
 	next, greatest := ref.Base, int64(math.MinInt64)
-	for b := batch.First(data); b != nil && b.BaseOffset() == next; b = batch.First(data) {
-		data, next, greatest = data[len(b):], b.NextOffset(), max(greatest, b.MaxTimestamp())
+	for b, _, rest := batch.Cut(data); b != nil && b.BaseOffset() == next; b, _, rest = batch.Cut(rest) {
+		data, next, greatest = rest, b.NextOffset(), max(greatest, b.MaxTimestamp())
 	}
 	if len(data) > 0 || next != ref.End || greatest != ref.MaxTimestamp {
 		return wrong("the wrong batches")
@@ -145,7 +152,7 @@ func (t *trail) suspect(key string, err error, base, end int64) {
 // checkEvents follows a partition from its start to its end, or up to an offset: through packs, then segments.
 func (c *laneAudit) checkEvents(p *format.PartitionState, root *format.Root, upTo int64) []suspicion {
 	t, next := &trail{laneAudit: c, p: p, cleanTo: root.CleanTo()}, p.Start
-	if topic := c.catalog.TopicByID(p.Partition.Topic); t.cleanTo > 0 && (topic == nil || !topic.EverCompacted) {
+	if topic := c.catalog.Kept(p.Partition.Topic); t.cleanTo > 0 && (topic == nil || !topic.EverCompacted) {
 		t.suspect(format.CheckpointsPrefix(c.id), format.Damaged("has a base for a topic that was never compacted"), 0, t.cleanTo)
 	}
 	follows := func(base, end int64) {

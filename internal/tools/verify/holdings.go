@@ -228,10 +228,10 @@ type misplacement struct {
 
 // stillMisplaced returns those that every round has found.
 func (a *audit) stillMisplaced(r *round, earlier []misplacement, isFirst bool) (found []misplacement) {
-	for _, topic := range a.catalog.Topics() {
+	for _, topic := range a.catalog.AllKept() {
 		for index, first := range topic.Lanes {
 			if p := (format.Partition{Topic: topic.ID, Index: int32(index)}); r.partitions[p] != 1 {
-				found = append(found, misplacement{p, false, fmt.Sprintf("partition %d of %s", index, topic.Name), first, r.partitions[p]})
+				found = append(found, misplacement{p, false, fmt.Sprintf("partition %d of %s", index, topic.Label()), first, r.partitions[p]})
 			}
 		}
 	}

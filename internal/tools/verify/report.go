@@ -25,6 +25,8 @@ type Report struct {
 	Bytes      int64 `json:"bytes"`
 	// OpenParts counts each open transaction once for each of its partitions.
 	OpenParts int `json:"open_parts,omitempty"`
+	// UnconfirmedParts may lack events, if the bucket is a copy that was made while nodes ran.
+	UnconfirmedParts []UnconfirmedPart `json:"unconfirmed_parts,omitempty"`
 	// DeadPacks are those that nothing points at. A running node deletes them.
 	DeadPacks int       `json:"dead_packs"`
 	Problems  []Problem `json:"problems"`
@@ -81,8 +83,8 @@ func (a *audit) lose(key string, err error, p format.Partition, base, end int64)
 		return
 	}
 	offsets := Offsets{Topic: fmt.Sprintf("#%d", p.Topic), Partition: p.Index, First: base, Last: end - 1}
-	if topic := a.catalog.TopicByID(p.Topic); topic != nil {
-		offsets.Topic = topic.Name
+	if topic := a.catalog.Kept(p.Topic); topic != nil {
+		offsets.Topic = topic.Label()
 	}
 	problem := &a.report.Problems[a.places[key]]
 	joins := slices.IndexFunc(problem.Lost, func(o Offsets) bool {
@@ -116,6 +118,9 @@ func (r *Report) Write(w io.Writer) {
 	}
 	if unserved := r.Unserved(); unserved > 0 {
 		fmt.Fprintf(w, "note: %d objects were not served, and so not checked\n", unserved)
+	}
+	for _, p := range r.UnconfirmedParts {
+		fmt.Fprintf(w, "note: producer %d has committed, and %s has not confirmed that; a copy that was made while nodes ran may have half of that transaction\n", p.Producer, p.Place)
 	}
 	if r.OpenParts > 0 {
 		fmt.Fprintf(w, "note: %d parts of transactions are open, and read_committed stops at each partition's first\n", r.OpenParts)

@@ -9,10 +9,10 @@ import (
 
 // What read_committed hides follows from headers alone. Here those are held to the batches that consumers get.
 
-// markersIn returns those among some sound batches.
+// markersIn returns those among some sound batches. An importer's spacers end no transaction.
 func markersIn(data []byte) (markers []format.Marker) {
-	for b := batch.First(data); b != nil; b = batch.First(data) {
-		if data = data[len(b):]; b.Control() {
+	for b := range batch.All(data) {
+		if b.Control() && !b.Imported() {
 			markers = append(markers, format.Marker{Producer: b.ProducerID(), Offset: b.BaseOffset(), Commit: b.Commits()})
 		}
 	}

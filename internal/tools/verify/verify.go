@@ -86,6 +86,7 @@ func Run(ctx context.Context, client store.Client, notify func(Progress)) (*Repo
 	a.checkIDBlocks()
 	a.checkCatalog(slots, copies, checkpoints)
 	a.noteUncopied(slots, copies, checkpoints)
+	a.checkAuditLog()
 
 	// There may be lanes that only their open records speak of.
 	for _, object := range a.list(format.EpochsPrefix) {
@@ -95,6 +96,7 @@ func Run(ctx context.Context, client store.Client, notify func(Progress)) (*Repo
 	}
 	a.checkHoldings()
 	a.checkNeeds()
+	a.findUnconfirmedParts()
 	if a.err == nil && client.Time().IsZero() {
 		a.doubt("the store's Date is missing, has jumped or is far from this machine's clock; a node that finds the same lets nothing expire")
 	}

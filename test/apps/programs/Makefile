@@ -33,6 +33,12 @@ $(OUT)/app-java-%/ready: java/pom.xml java/Loop.java
 	$(call build-java,--activate-profiles client -Dkafka.version=$*)
 	touch $@
 
+# The brokers that "make bench-kafka" runs, as a source for "driftlog import".
+$(OUT)/app-kafka/ready: ../../benchmark/kafka/pom.xml
+	rm -rf $(@D) && mkdir -p $(@D)
+	flock $(OUT)/maven.lock mvn --batch-mode --quiet --file $< dependency:copy-dependencies -DoutputDirectory=$(@D)
+	touch $@
+
 $(OUT)/app-librdkafka-%/ready: python/loop.py
 	python3 -m venv $(@D)
 	$(@D)/bin/pip install --quiet --disable-pip-version-check confluent-kafka==$*
@@ -42,6 +48,12 @@ $(OUT)/app-librdkafka-%/ready: python/loop.py
 $(OUT)/app-quix/ready: python/quix.py python/quix-requirements.txt
 	python3 -m venv $(@D)
 	$(@D)/bin/pip install --quiet --disable-pip-version-check --requirement python/quix-requirements.txt
+	cp $< $(@D)/app.py
+	touch $@
+
+$(OUT)/app-tables/ready: python/tables.py
+	python3 -m venv $(@D)
+	$(@D)/bin/pip install --quiet --disable-pip-version-check duckdb==2.0.1 pyarrow==27.0.0
 	cp $< $(@D)/app.py
 	touch $@
 

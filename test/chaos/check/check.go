@@ -133,6 +133,7 @@ func (c *checker) takeNews(e history.Entry) {
 	case history.Began:
 		c.memoryBytes, c.report.Name, c.report.Began, c.lacks = e.Value, e.Text, e.Wall, e.Lacks
 		c.report.use(e.Features)
+		c.report.useDoors(e.Doors)
 	case history.Loaded:
 		c.loaded, c.loadedAt = true, e.At
 	case history.Waited:
@@ -157,6 +158,8 @@ func (c *checker) takeNews(e history.Entry) {
 		c.drained[e.Group] = true
 	case history.Fault:
 		c.report.Faults[e.Text]++
+		c.met(DoorEnded, e.Effect == history.DoorDown)
+		c.met(DoorFroze, e.Effect == history.DoorFrozen)
 		c.conditions.take(e)
 		c.seekers.take(c, e)
 	case history.Dialled, history.SeedSilent, history.Lapsed:

@@ -56,7 +56,9 @@ func (f *fault) unbounded() bool {
 type conditions struct {
 	faults  []*fault
 	outages []*fault // those that are Storeless and not yet healed
-	starved []history.Entry
+	// starved are in the order of their ends, and none spans more than longestStarved.
+	starved        []history.Entry
+	longestStarved time.Duration
 }
 
 func (c *conditions) take(e history.Entry) {
@@ -78,7 +80,7 @@ func (c *conditions) take(e history.Entry) {
 		}
 		c.outages = slices.DeleteFunc(c.outages, func(f *fault) bool { return f.id == e.ID })
 	case history.Starved:
-		c.starved = append(c.starved, e)
+		c.starved, c.longestStarved = append(c.starved, e), max(c.longestStarved, e.At-e.Asked)
 	}
 }
 

@@ -8,7 +8,7 @@ import (
 
 // This file judges the answers of nodes that do not own a partition, when they say that it has no more events.
 
-// copyBound is how far behind docs/crews.md lets a member be.
+// copyBound is how far behind docs/failover.md lets a member be.
 const copyBound = 600 * time.Millisecond
 
 // A lag is an answer that left out an event which had been known of for too long. Its Asked is when that became known.
@@ -46,7 +46,7 @@ func (c *checker) caughtUp(e history.Entry) {
 
 func (c *checker) noteLag(e history.Entry, p Promise, known highWater, bound time.Duration) {
 	e.Asked, e.At = known.passed(e.Offset), e.Asked
-	if e.At-e.Asked <= bound {
+	if e.At-e.Asked <= bound/2 { // a longer lag may be the margin
 		c.kept(p)
 	} else {
 		c.lags = append(c.lags, lag{e, p, bound})
@@ -60,13 +60,21 @@ func (c *checker) noteLag(e history.Entry, p Promise, known highWater, bound tim
 func (c *checker) checkLags() {
 	for _, l := range c.lags {
 		during := span{l.Asked, l.At}
-		if c.conditions.any(during, func(f *fault) bool {
+		verdict, behind := c.report.Promises[l.promise], l.At-l.Asked
+		unbound := c.conditions.any(during, func(f *fault) bool {
 			return f.effect == history.Unknown || f.strikes(l.Node) && f.effect == history.StoreTrouble && !f.readsWell
-		}) {
-			c.report.Promises[l.promise].Unbound++
-		} else if verdict, behind := c.report.Promises[l.promise], l.At-l.Asked; behind-l.bound <= c.conditions.storeStarvation(during) {
+		})
+		if !unbound {
+			c.noteMargin(l.promise, behind, l.bound, l.Entry)
+		}
+		switch {
+		case behind <= l.bound:
+			c.kept(l.promise)
+		case unbound:
+			verdict.Unbound++
+		case behind-l.bound <= c.conditions.storeStarvation(during):
 			verdict.Starved++
-		} else {
+		default:
 			verdict.Worst = max(verdict.Worst, behind)
 			c.broken(l.promise, l.At, "%s says that nothing is at %v@%d, to a fetch that was sent %v after that event was known",
 				l.Node, c.partition(l.Entry), l.Offset, behind.Round(time.Millisecond))

@@ -71,6 +71,7 @@ func (f *features) probed(e history.Entry) {
 		f.broken(DeletedIsNotRead, e.At, "%s served %v@%d to a fetch that was sent at %.3fs, %v after the deletion's answer",
 			e.Node, place, e.Offset, e.Asked.Seconds(), gone.Round(time.Millisecond))
 	case gone > 0:
+		f.noteMargin(DeletedIsNotRead, gone, deletionBound, e)
 		f.report.Promises[DeletedIsNotRead].Unbound++
 	}
 }
@@ -78,6 +79,11 @@ func (f *features) probed(e history.Entry) {
 // mayBeDeleted says that a deletion which covers an event had been sent by some time.
 func (f *features) mayBeDeleted(w *write, at time.Duration) bool {
 	return f.startOf(w.place).asked.passed(w.offset) <= at
+}
+
+// wasDeleted says that some node has also given a start past the event, at any time.
+func (f *features) wasDeleted(w *write, at time.Duration) bool {
+	return f.mayBeDeleted(w, at) && w.offset < f.startOf(w.place).told.before(forever)
 }
 
 func (f *features) noteDeletionsWhileOpen() {

@@ -42,6 +42,13 @@ func deletionStory() story {
 	return h
 }
 
+// passOverTheCut has the transaction abort, and a reader of uncommitted events begin at its first and get only its second.
+func passOverTheCut(h story) {
+	h["end cut"].Outcome, h["passes"] = history.WasAborted, scan(46, history.Trimmed, 0, 3, placed{1: spared})
+	h["passes"].Uncommitted = true
+	reads(h["final trimmed"], nil)
+}
+
 func TestEachViolationByDeleteRecordsFailsARunWithSafetyOnly(t *testing.T) {
 	for _, test := range []struct {
 		name   string
@@ -53,6 +60,17 @@ func TestEachViolationByDeleteRecordsFailsARunWithSafetyOnly(t *testing.T) {
 		{"the start moves before it is sent", DeletesNoMore, func(h story) { h["starts"].Asked, h["starts"].At = s(41.8), s(41.9) }},
 		{"its offset is out of range", DeletesNoMore, func(h story) { h["at the start"].Code = kerr.OffsetOutOfRange.Code }},
 		{"the event at its offset is skipped", NoLostWrites, func(h story) { reads(h["final trimmed"], nil) }},
+		{"a reader passes a committed event that is deleted", NoLostWrites, func(h story) {
+			h["passes"] = scan(46, history.Trimmed, 0, 3, placed{1: spared})
+			h["passes"].Uncommitted = true
+		}},
+		{"a reader passes an aborted event that is not deleted", NoLostWrites, func(h story) { passOverTheCut(h); reads(h["passes"], nil) }},
+		{"it does so before the deletion is sent", NoLostWrites, func(h story) { passOverTheCut(h); h["passes"].Asked, h["passes"].At = s(41.5), s(41.6) }},
+		{"it does so after a deletion that came to nothing", NoLostWrites, func(h story) {
+			passOverTheCut(h)
+			h.add(history.Entry{Kind: history.Deleting, At: s(45), Topic: history.Trimmed, Offset: 2})
+			reads(h["passes"], nil)
+		}},
 		{"the rest of its transaction is gone", TrueAnswers, func(h story) { reads(h["final trimmed"], nil) }},
 		{"the rest of an aborted transaction shows", NoAbortedReads, func(h story) { h["end cut"].Outcome = history.WasAborted }},
 		{"the rest of an open transaction is stable", StableIsTrue, func(h story) { h["stable at cut"].Offset = 2 }},
@@ -74,9 +92,10 @@ func TestEachViolationByDeleteRecordsFailsARunWithSafetyOnly(t *testing.T) {
 
 func TestWhatDeleteRecordsAllowsIsNotAViolation(t *testing.T) {
 	for name, doctor := range map[string]func(h story){
-		"nothing is amiss":                         func(story) {},
-		"a question from before has the old start": func(h story) { h["starts"].Asked, h["starts"].Offset = s(42.1), 0 },
-		"a member serves what was just deleted":    func(h story) { h["below"].Asked, h["below"].Code = s(42.5), 0 },
+		"nothing is amiss": func(story) {},
+		"a reader passes an aborted event that is deleted": passOverTheCut,
+		"a question from before has the old start":         func(h story) { h["starts"].Asked, h["starts"].Offset = s(42.1), 0 },
+		"a member serves what was just deleted":            func(h story) { h["below"].Asked, h["below"].Code = s(42.5), 0 },
 		"a deletion without an answer takes effect": func(h story) {
 			h.add(history.Entry{Kind: history.Deleting, At: s(60), Topic: history.Trimmed, Offset: 2})
 			h["final start"].Offset, reads(h["final trimmed"], nil).Offset = 2, 2

@@ -43,8 +43,11 @@ func (d *deliveries) sampled(e history.Entry) {
 
 func (c *checker) checkDeliveries() {
 	frozenOut, loaded, ofGroups := c.waitsOnFrozenNodes(), span{c.loadedAt, c.lastAck()}, map[string][]explanation{}
+	excused := map[string]*Excused{}
 	for group := range c.drained {
-		ofGroups[group] = c.explanationsFor(group)
+		if ofGroups[group], excused[group] = c.explanationsFor(group), &c.report.Excused; c.isBehindDoors(group) {
+			excused[group] = &c.report.ExcusedAtDoors
+		}
 	}
 	for _, key := range slices.SortedFunc(maps.Keys(c.groups), func(a, b groupKey) int {
 		return cmp.Or(cmp.Compare(a.group, b.group), cmp.Compare(a.partition, b.partition))
@@ -53,12 +56,12 @@ func (c *checker) checkDeliveries() {
 			continue // the audit also asks about groups that the run did not have
 		}
 		explanations := c.deliveries.withRedials(key, ofGroups[key.group])
-		c.report.Excused.add(loaded, merged(slices.Concat(c.conditions.unpromised(), frozenOut[key])), explanations)
+		excused[key.group].add(loaded, merged(slices.Concat(c.conditions.unpromised(), frozenOut[key])), explanations)
 		p := c.partition(history.Entry{Topic: history.Main, Partition: key.partition})
 		for offset, cell := range p.cells {
 			if sent := c.event(cell.event); sent != nil && sent.ackedAt > c.loadedAt {
 				took := span{sent.ackedAt, min(c.groups[key].delivered.passed(int64(offset)), c.report.Duration)}
-				c.checkDelivery(key, offset, took, frozenOut[key], explanations)
+				c.checkDelivery(key, offset, took, frozenOut[key], explanations, excused[key.group])
 			}
 		}
 	}
@@ -66,10 +69,17 @@ func (c *checker) checkDeliveries() {
 
 // checkDelivery starts the clock again when a fetch that was waiting on a frozen node times out. That a node is
 // slow or cut off from clients is no excuse, and nor is it that some other node would have served the event.
-func (c *checker) checkDelivery(key groupKey, offset int, took span, frozenOut []span, explanations []explanation) {
+func (c *checker) checkDelivery(key groupKey, offset int, took span, frozenOut []span, explanations []explanation, excused *Excused) {
 	verdict := c.report.Promises[DeliveredInTime]
 	c.report.SlowestDelivery = max(c.report.SlowestDelivery, took.to-took.from)
+	if isStock(key.group) {
+		c.checkThroughDoor(took, history.Entry{At: took.to, Client: "group " + key.group}, fmt.Sprintf("getting %s/%d@%d", history.Main, key.partition, offset))
+	}
 	if took.to-took.from <= readableBound {
+		if c.isNearest(DeliveredInTime, took.to-took.from, readableBound) && c.someNodeLeadsToEvents(took) {
+			left := min(explanations[len(explanations)-1].leave(took), merged(slices.Clone(frozenOut)).leave(took))
+			c.noteMargin(DeliveredInTime, left, readableBound, history.Entry{At: took.to, Client: "group " + key.group})
+		}
 		c.kept(DeliveredInTime)
 		return
 	}
@@ -85,7 +95,9 @@ func (c *checker) checkDelivery(key groupKey, offset int, took span, frozenOut [
 	}
 	about := history.Entry{At: took.to, Client: "group " + key.group}
 	bug, unexplained := c.lateBy(took, explanations)
-	c.report.Excused.MostLeft = max(c.report.Excused.MostLeft, explanations[len(explanations)-1].leave(took))
+	left := explanations[len(explanations)-1].leave(took)
+	excused.MostLeft = max(excused.MostLeft, left)
+	c.noteMargin(DeliveredInTime, left, readableBound, about)
 	if bug == "" {
 		about.Text = fmt.Sprintf("No known cause explains %v of that.", unexplained.Round(time.Millisecond))
 	}

@@ -192,7 +192,7 @@ func TestTheExcusedShareCountsEachPromisedSecondOnce(t *testing.T) {
 	x.add(run, outage, []explanation{{lateDelivery, setbacks{{0, s(30)}}}, {heldForAnOwner, setbacks{{0, s(35)}, {s(105), s(200)}}}})
 	x.add(run, outage, nil)
 	var printed strings.Builder
-	x.write(&printed)
+	x.write(&printed, "live groups")
 	for _, want := range []string{"220 partition-seconds, of which 9.1%", "excuse 15.0% of the rest", "late-delivery 10.0%", "held-for-an-owner 5.0%"} {
 		if !strings.Contains(printed.String(), want) {
 			t.Errorf("%q is not in:\n%s", want, &printed)

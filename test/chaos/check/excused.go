@@ -37,7 +37,7 @@ func (x *Excused) add(run span, unpromised setbacks, explanations []explanation)
 	}
 }
 
-func (x *Excused) write(w io.Writer) {
+func (x *Excused) write(w io.Writer, who string) {
 	promised := x.Total - x.Unpromised
 	if promised <= 0 {
 		return
@@ -51,7 +51,7 @@ func (x *Excused) write(w io.Writer) {
 		all += x.ByBug[bug]
 		shares = append(shares, bug+" "+percent(x.ByBug[bug], promised))
 	}
-	fmt.Fprintf(w, "live groups read for %.0f partition-seconds, of which %s are outside the promise's conditions\n", x.Total.Seconds(), percent(x.Unpromised, x.Total))
+	fmt.Fprintf(w, "%s read for %.0f partition-seconds, of which %s are outside the promise's conditions\n", who, x.Total.Seconds(), percent(x.Unpromised, x.Total))
 	fmt.Fprintf(w, "open bugs excuse %s of the rest: %s\n", percent(all, promised), strings.Join(shares, ", "))
 	fmt.Fprintf(w, "they leave at most %v of a late delivery unexplained, and %v is allowed\n", x.MostLeft.Round(time.Millisecond), readableBound)
 }

@@ -169,13 +169,12 @@ func (f *features) take(e history.Entry) {
 	case history.GroupAt:
 		f.positions = append(f.positions, e)
 	case history.Answered:
-		if t := f.latest[e.Client]; t != nil && e.Asked >= t.At {
-			t.answers = append(t.answers, e)
-		}
+		f.takeAnswer(e)
 		ended := e.Text == "EndTxn" && e.Code == 0
 		f.met(EndedBeforeKIP890, ended && e.Value < firstVersionOfKIP890)
 		f.met(EndedSinceKIP890, ended && e.Value >= firstVersionOfKIP890)
 		f.met(EndedOverTLS, ended && e.TLS)
+		f.met(EndedAtADoor, ended && e.ByDoor)
 		if e.Text == "ConsumerGroupHeartbeat" && e.Code == 0 {
 			f.serverSide[strings.TrimPrefix(e.Client, history.OwnClientPrefix)] = true
 		}

@@ -66,7 +66,7 @@ func (r *Report) shortfall() (untested []Promise, unmet []Case) {
 	all := &Report{Promises: map[Promise]*Verdict{}}
 	all.use(history.AllFeatures)
 	untested = slices.DeleteFunc(r.Untested(), func(p Promise) bool { return slices.Contains(rare, p) })
-	return untested, slices.DeleteFunc(append(all.cases, EndedOverTLS), func(what Case) bool { return r.Met[what] > 0 })
+	return untested, slices.DeleteFunc(slices.Concat(all.cases, []Case{EndedOverTLS}, r.doorCases), func(what Case) bool { return r.Met[what] > 0 })
 }
 
 // Err is nil only if every promise that the Gate asks for was put to the test and kept, and every case came up.

@@ -55,7 +55,10 @@ type explanation struct {
 }
 
 func (c *checker) explanationsFor(group string) []explanation {
-	causes := slices.Concat(c.waitsOnFaultyNodes(group), c.conditions.setbacksOfAll(), c.deliveries.rejoins[group])
+	if c.isBehindDoors(group) { // which are there to end every other cause
+		return []explanation{{lateDelivery, withCatchUp(c.conditions.lossesOfTheStore())}}
+	}
+	causes := slices.Concat(c.waitsOnFaultyNodes(group), c.conditions.lossesOfTheStore(), c.conditions.hiddenWaits(), c.deliveries.rejoins[group])
 	heartbeats := c.heldHeartbeats(group)
 	held := withCatchUp(causes, heartbeats, c.heldLookups(group))
 	return []explanation{
@@ -139,14 +142,20 @@ func (c *conditions) afterKills() (spans setbacks) {
 	return merged(spans)
 }
 
-// setbacksOfAll has the times when no node could count on reading the store, and the start of each fault
-// in a node's path to its clients. Such a fault can hide from the tap the requests that it holds up.
-func (c *conditions) setbacksOfAll() (spans []span) {
+// lossesOfTheStore has the times when no node could count on reading it.
+func (c *conditions) lossesOfTheStore() (spans []span) {
 	for _, f := range c.faults {
-		switch {
-		case f.spoilsWholeStore() && !f.readsWell:
+		if f.spoilsWholeStore() && !f.readsWell {
 			spans = append(spans, f.outer)
-		case f.effect == history.ClientCut, f.effect == history.Isolated, f.effect == history.Slow:
+		}
+	}
+	return spans
+}
+
+// hiddenWaits has the start of each fault in a node's path to its clients. Such a fault can hide from the tap the requests that it holds up.
+func (c *conditions) hiddenWaits() (spans []span) {
+	for _, f := range c.faults {
+		if f.effect == history.ClientCut || f.effect == history.Isolated || f.effect == history.Slow {
 			spans = append(spans, span{f.outer.from, min(f.outer.to, f.inner.from+yieldBound)})
 		}
 	}

@@ -302,7 +302,7 @@ func (c *checker) noteOldest(e history.Entry, p *partition) {
 		return
 	}
 	e.At, e.Asked = e.Asked, oldest.ackedAt+history.BriefRetention
-	if e.At-e.Asked <= history.ExpiryBound {
+	if e.At-e.Asked <= history.ExpiryBound/4 { // a longer time may be the margin
 		c.kept(ExpiresInTime)
 	} else {
 		c.timed = append(c.timed, e)

@@ -41,6 +41,17 @@ func (f *features) lostItsAdd(t *transaction) bool {
 	return lost
 }
 
+// takeAnswer gives a request to the transaction that sent it. One that a cut has held is recorded only as the cut ends, which may be many transactions later.
+func (f *features) takeAnswer(e history.Entry) {
+	t := f.latest[e.Client]
+	for t != nil && e.Asked < t.At {
+		t = t.before
+	}
+	if t != nil {
+		t.answers = append(t.answers, e)
+	}
+}
+
 // cameToNothing is false if the refusal came on the Add's connection. An Add that was put off must also have had no
 // repeat there that was put off too, and no abort at a node that was running: either has a coordinator record the new transaction.
 func (f *features) cameToNothing(t *transaction, add, refusal history.Entry) bool {

@@ -26,6 +26,22 @@ func lostAddStory(client string) story {
 	return h
 }
 
+// holdTheAdd has a cut keep the Add from the rig's sight until after the refusal.
+func holdTheAdd(h story) {
+	h["freeze owner"].Effect, h["add"].Node = history.Isolated, "n3"
+	h["add"].Asked, h["add"].At = s(143.2), s(147.3)
+	h["begin next"] = &history.Entry{Kind: history.Begun, At: s(146.5), ID: 9, Conn: 4, Client: h["add"].Client, Value: int64(s(60))}
+	h["end next"] = &history.Entry{Kind: history.Ended, At: s(146.6), ID: 9, Outcome: history.WasAborted}
+}
+
+func TestAnAddThatACutHasHeldBackIsALostAdd(t *testing.T) {
+	h := lostAddStory("payer-librdkafka-1")
+	holdTheAdd(h)
+	if report := h.judge(t); report.Err() != nil || !strings.Contains(text(report), "expected failure "+abortAfterALostAdd) {
+		t.Errorf("%v:\n%s", report.Err(), text(report))
+	}
+}
+
 func TestOnlyAnAbortAfterALostAddIsAnExpectedFailure(t *testing.T) {
 	const client = "payer-librdkafka-1"
 	for _, code := range []int16{history.NoAnswer, kerr.ConcurrentTransactions.Code} {
@@ -36,9 +52,18 @@ func TestOnlyAnAbortAfterALostAddIsAnExpectedFailure(t *testing.T) {
 		}
 	}
 	for name, doctor := range map[string]func(story){
-		"another library":    func(h story) { maps.Copy(h, lostAddStory("payer-java-1")) },
-		"the add succeeded":  func(h story) { h["add"].Code = 0 },
-		"the add came later": func(h story) { h["add"].Asked, h["add"].At = s(145.2), s(145.5) },
+		"another library":     func(h story) { maps.Copy(h, lostAddStory("payer-java-1")) },
+		"the add succeeded":   func(h story) { h["add"].Code = 0 },
+		"the add came later":  func(h story) { h["add"].Asked, h["add"].At = s(145.2), s(145.5) },
+		"it came after a cut": func(h story) { holdTheAdd(h); h["add"].Asked, h["add"].At = s(147.01), s(147.02) },
+		"the cut came after the abort": func(h story) {
+			holdTheAdd(h)
+			h["freeze owner"].Asked, h["freeze owner"].At, h["add"].Asked = s(145.5), s(145.6), s(145.7)
+		},
+		"a held add succeeded":                    func(h story) { holdTheAdd(h); h["add"].Code = 0 },
+		"the held add is a successor's":           func(h story) { holdTheAdd(h); h["add"].Asked = s(146.55) },
+		"the held add is a predecessor's":         func(h story) { holdTheAdd(h); h["add"].Asked = s(142.9) },
+		"it was sent in the cut, after the abort": func(h story) { holdTheAdd(h); h["add"].Asked = s(145.2) },
 		"offsets were added": func(h story) {
 			h.add(history.Entry{Kind: history.Answered, Asked: s(143.05), At: s(143.08), Client: client, Text: "AddOffsetsToTxn"})
 		},

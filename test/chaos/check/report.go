@@ -14,7 +14,7 @@ import (
 
 const maxExamples = 5
 
-// A Promise is one row of docs/guarantees.md.
+// A Promise is one of those in docs/guarantees.md.
 type Promise string
 
 const (
@@ -76,7 +76,8 @@ type Verdict struct {
 	// Unbound ones were outside the promise's conditions. Starved ones were late, by less than the machine was.
 	Unbound, Starved int64
 	// Worst is the longest time that broke it, if it is a promise of time.
-	Worst time.Duration `json:",omitempty"`
+	Worst  time.Duration `json:",omitempty"`
+	Margin *Margin       `json:",omitempty"`
 	// Breaches has all that Broken counts, by the known bug whose symptom they have. The rest are under "".
 	Breaches map[string]*Breaches `json:",omitempty"`
 	// Lacked is what the run said, as it began, that it would do without, if the promise needs that.
@@ -96,6 +97,8 @@ type Report struct {
 	// promises and cases are those of every run, and of its features.
 	promises []Promise
 	cases    []Case
+	// doorCases are among those, if the run has doors.
+	doorCases []Case
 
 	Name     string
 	Began    time.Time
@@ -116,7 +119,8 @@ type Report struct {
 	LongestWait, SlowestReadable time.Duration
 	// SlowestDelivery is the longest that a live group waited for an acknowledged event, whatever the conditions.
 	SlowestDelivery time.Duration
-	Excused         Excused
+	// Excused is about the groups with direct members, and ExcusedAtDoors about the others.
+	Excused, ExcusedAtDoors Excused
 	// SlowestInherited is the longest that a dead member's partition went unread after its session.
 	SlowestInherited time.Duration
 	// SlowestRerouted is the longest that the partitions of a node cut off from clients went unserved.
@@ -170,10 +174,12 @@ func (r *Report) Write(w io.Writer) {
 	fmt.Fprintf(w, "a dead member's partitions were read again at most %v after its session\n", r.SlowestInherited.Round(time.Millisecond))
 	fmt.Fprintf(w, "a node's partitions were served again at most %v after its clients were cut off or its segments stopped landing\n", r.SlowestRerouted.Round(time.Millisecond))
 	fmt.Fprintf(w, "live groups got every event at most %v after its ack, whatever the faults\n", r.SlowestDelivery.Round(time.Millisecond))
-	r.Excused.write(w)
+	r.Excused.write(w, "live groups")
+	r.ExcusedAtDoors.write(w, "live groups behind doors")
 	fmt.Fprintf(w, "longest wait for an ack %v, slowest to be readable %v, most memory %d MiB, expiry seen: %v\n\n",
 		r.LongestWait.Round(time.Millisecond), r.SlowestReadable.Round(time.Millisecond), r.PeakResidentBytes>>20, r.SawExpiry)
 
+	r.writeMargins(w)
 	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
 	fmt.Fprintln(table, "PROMISE\tCHECKED\tVERDICT")
 	for _, p := range r.promises {

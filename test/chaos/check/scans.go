@@ -59,6 +59,8 @@ func (f *features) checkScan(e history.Entry) {
 		switch {
 		case !w.committed() && !e.Uncommitted:
 			f.met(AbortHidden, !got[w.Event])
+		case !w.committed() && !got[w.Event] && !e.Final && f.wasDeleted(w, e.At):
+			// A reader that has missed only aborted events is not out of range, at either level: see docs/transactions.md.
 		case !compacted:
 			f.hold(NoLostWrites, got[w.Event], e.At, passed)
 		case !w.committed():

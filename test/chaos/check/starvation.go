@@ -2,6 +2,7 @@ package check
 
 import (
 	"slices"
+	"sort"
 	"time"
 
 	"driftlog/test/chaos/history"
@@ -23,7 +24,10 @@ func (c *conditions) storeStarvation(during span) time.Duration { return c.starv
 // starvationOf counts the store and some other processes.
 func (c *conditions) starvationOf(during span, others []string) (longest time.Duration) {
 	byVictim := map[string]time.Duration{}
-	for _, e := range c.starved {
+	for _, e := range c.starved[sort.Search(len(c.starved), func(i int) bool { return c.starved[i].At >= during.from }):] {
+		if e.At-c.longestStarved > during.to {
+			break
+		}
 		held := span{e.Asked, e.At}
 		if held.overlaps(during) && c.involves(e.Text, held, others) {
 			byVictim[e.Text] += min(time.Duration(e.Value), min(held.to, during.to)-max(held.from, during.from))

@@ -24,7 +24,10 @@ func (c *checker) checkAck(e history.Entry, sent *event) {
 		return // a probe, which may have been sent to a frozen node
 	}
 	c.report.LongestWait = max(c.report.LongestWait, wait)
-	if wait <= resumeBound {
+	if isStock(e.Client) {
+		c.timed = append(c.timed, history.Entry{Kind: ackedByDoor, Client: e.Client, Event: e.Event, Asked: sent.sentAt, At: e.At})
+	}
+	if wait <= resumeBound/4 { // a longer one may be the margin
 		c.kept(Resumes)
 		return
 	}
@@ -40,14 +43,16 @@ func (c *checker) checkAcknowledgedInOutage(e history.Entry, asked time.Duration
 	}
 }
 
-// ackedInOutage is a kind of the checker's own.
-const ackedInOutage history.Kind = "acked in an outage"
+// These are kinds of the checker's own.
+const ackedInOutage, ackedByDoor history.Kind = "acked in an outage", "acked through a door"
 
 func (c *checker) checkTimes() {
 	for _, e := range c.timed {
 		switch during := (span{e.Asked, e.At}); e.Kind {
 		case ackedInOutage:
 			c.checkAckInOutage(e)
+		case ackedByDoor:
+			c.checkThroughDoor(during, e, "the ack of event "+e.Event.String())
 		case history.Acked:
 			c.within(Resumes, span{c.conditions.boundedSince(during), e.At}, resumeBound, e, "the ack of event "+e.Event.String())
 		case history.Earliest:
@@ -98,6 +103,7 @@ func (c *checker) checkReadable(e history.Entry) {
 	c.report.SlowestReadable = max(c.report.SlowestReadable, took)
 	what := "reading " + partitionKey{e.Topic, e.Partition}.String()
 	if bug != "" && took > readableBound && e.At-e.Asked <= readableBound {
+		c.noteMargin(ReadableInTime, e.At-e.Asked, readableBound, e)
 		c.report.Promises[ReadableInTime].Worst = max(c.report.Promises[ReadableInTime].Worst, took)
 		c.brokenBy(bug, ReadableInTime, e.At, "%s: %s by way of %q took %v. %s", e.Node, what, e.Named, took.Round(time.Millisecond), e.Text)
 		return
@@ -116,10 +122,11 @@ func (c *checker) checkStop(e history.Entry) {
 
 // within judges a time. What is late by less than the machine explains is not held against the cluster.
 func (c *checker) within(p Promise, took span, bound time.Duration, e history.Entry, what string) {
+	c.noteMargin(p, took.to-took.from, bound, e)
 	c.withinOr("", p, took, bound, e, what)
 }
 
-// withinOr is within, and puts a miss down to a known bug if one is named.
+// withinOr is within, and puts a miss down to a known bug if one is named. Its caller notes the margin.
 func (c *checker) withinOr(bug string, p Promise, took span, bound time.Duration, e history.Entry, what string) {
 	late := took.to - took.from - bound
 	if late <= 0 {

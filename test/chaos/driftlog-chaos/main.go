@@ -37,6 +37,7 @@ keeps the bucket. Ctrl-C ends the faults early, and goes on to the audit.`,
 	load, cluster := addTimedLoadFlags(cmd), addClusterFlags(cmd, 256<<20, chaos.LaneLoad)
 	cmd.Flags().BoolVar(&cluster.Secure, "secure", false, "use TLS, SCRAM and ACLs for every client and probe")
 	cmd.Flags().IntVar(&cluster.Zones, "zones", 0, "deal the nodes into so many zones and put the readers in one")
+	cmd.Flags().IntVar(&cluster.Doors, "doors", 0, "put so many doors behind one name, send half of the clients through them, and fail them too")
 	var plan chaos.Plan
 	cmd.Flags().StringSliceVar(&plan.Only, "only", nil, "deal only the episodes with these names, once the opening has put every promise to the test")
 	cmd.Flags().DurationVar(&plan.Rest, "rest", 500*time.Millisecond, "the average time between one episode of faults and the next")
@@ -53,7 +54,7 @@ keeps the bucket. Ctrl-C ends the faults early, and goes on to the audit.`,
 		}
 		return os.RemoveAll(filepath.Join(load.Dir, "store"))
 	}
-	cmd.AddCommand(failoverCommand(out), crowdCommand(out), recordCommand(out), auditCommand(out), checkCommand(out))
+	cmd.AddCommand(failoverCommand(out), crowdCommand(out), stockCommand(out), recordCommand(out), auditCommand(out), checkCommand(out))
 	return cli.Root(cmd)
 }
 
@@ -64,7 +65,7 @@ func failoverCommand(out *cli.Printer) *cobra.Command {
 		Long: `Fail one node of a local cluster again and again under load, and report the longest gap in acks on
 any partition. Then count the takeovers that cuts between nodes, a slow store and busy cores cause.
 busy-cpu crowds every core that this command may use. It exits with 1 if any trial misses a
-target. docs/failover.md explains the report.`,
+target. test/chaos/README.md explains the report.`,
 		Example: "  driftlog-chaos failover --only sigkill,pause --repeats 3",
 		Args:    cobra.NoArgs,
 	}
@@ -89,7 +90,7 @@ func crowdCommand(out *cli.Printer) *cobra.Command {
 		Short: "Measure what a failure costs each of many small producers with stock settings",
 		Long: `Run a crowd of producers that send 15 events a second each, and a consumer of each kind, all with stock
 settings. Fail one node at a time, or with --every one after another, and report each producer's
-longest ack. docs/failover.md explains the report.`,
+longest ack. test/chaos/README.md explains the report.`,
 		Example: "  driftlog-chaos crowd --only pause,sigkill --clients java,librdkafka\n  driftlog-chaos crowd --nodes 10 --only pause,pause-member --every 2s --repeats 30",
 		Args:    cobra.NoArgs,
 	}
@@ -110,6 +111,43 @@ longest ack. docs/failover.md explains the report.`,
 		}
 		report, err := chaos.FailoverOfCrowd(cmd.Context(), *load, *cluster, crowd, cmd.ErrOrStderr())
 		return errors.Join(err, out.Print(report, report.Write))
+	}
+	return cmd
+}
+
+func stockCommand(out *cli.Printer) *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "stock",
+		Short: "Measure what each failure costs stock clients of every library, through a door",
+		Long: `Run three producers and a group of two of each library, all with stock settings and on one topic. Fail one
+node at a time, and report each library's longest ack, its longest time from an ack until its group had the event,
+and its rebalances. Every event is checked, and it exits with 1 if one was failed, lost, repeated or out of order.
+test/chaos/README.md explains the report.`,
+		Example: "  driftlog-chaos stock --only freeze,kill\n  driftlog-chaos stock --partitions 5000 --members 0 --only replace-all\n  driftlog-chaos stock --doors 0",
+		Args:    cobra.NoArgs,
+	}
+	var stock chaos.Stock
+	load, cluster, flags := addLoadFlags(cmd, 15), addClusterFlags(cmd, 1<<30, chaos.AmpleLaneLoad), cmd.Flags()
+	flags.Lookup("rate").Usage = "events a second, of each producer"
+	flags.Lookup("clients").Usage = "libraries, by their names in test/clients (default: the newest of the six main ones)"
+	cluster.Nodes, flags.Lookup("nodes").DefValue = 4, "4"
+	flags.IntVar(&cluster.Doors, "doors", 1, "how many doors stand behind one name; 0 for direct clients")
+	flags.IntVar(&cluster.Zones, "zones", 0, "deal the nodes into so many zones, from zone-0 on")
+	flags.IntVar(&stock.Repeats, "repeats", 1, "how many times to try each")
+	flags.StringSliceVar(&stock.Only, "only", nil, "some of "+strings.Join(chaos.StockTrialNames(), ", ")+" (default: the first seven)")
+	flags.StringSliceVar(&stock.Victims, "victims", chaos.StockVictims, "which nodes fail")
+	flags.DurationVar(&stock.Within, "within", 0, "fail if any wait is longer, or a group rebalances")
+	flags.Int32Var(&stock.Partitions, "partitions", 12, "of the topic")
+	flags.IntVar(&stock.Producers, "producers", 3, "of each library")
+	flags.IntVar(&stock.Members, "members", 2, "of each library's group; 0 for no groups")
+	flags.StringToStringVar((*map[string]string)(&stock.Producer), "producer", nil, "settings for every producer, as NAME=VALUE")
+	flags.StringToStringVar((*map[string]string)(&stock.Consumer), "consumer", nil, "settings for every consumer, as NAME=VALUE")
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		if err := prepareRun(cmd, load, cluster); err != nil {
+			return err
+		}
+		report, err := chaos.FailoverOfStock(cmd.Context(), *load, *cluster, stock, cmd.ErrOrStderr())
+		return errors.Join(err, out.Print(report, report.Write), report.Err())
 	}
 	return cmd
 }
@@ -184,6 +222,7 @@ func addLoadFlags(cmd *cobra.Command, rate float64) *chaos.Load {
 	flags.Uint64Var(&load.Seed, "seed", 0, "fixes the schedule (default: a new one)")
 	flags.Float64Var(&load.Rate, "rate", rate, "events a second, on average")
 	flags.StringSliceVar(&load.Foreign, "clients", nil, "clients to run beside franz-go: java, librdkafka (needs a checkout)")
+	flags.StringVar(&load.Compression, "compression", "", "the main topic's compression.type, with which its batches are merged (default: none)")
 	flags.StringVar(&load.Dir, "dir", "", "a new folder for the history and logs (default: a temporary one)")
 	return load
 }

@@ -32,6 +32,9 @@ const SteadyPrefix = "steady"
 // ServerSideGroup is the steady group whose franz-go member uses the consumer protocol of KIP-848.
 const ServerSideGroup = SteadyPrefix + "-server-side"
 
+// StockSuffix ends the names of franz-go clients that have no settings and go through a door, and of their groups.
+const StockSuffix = "-stock"
+
 // MortalPrefix opens the names of groups in which one member is made to die, and no other.
 const MortalPrefix = "mortal-"
 
@@ -171,6 +174,9 @@ const (
 	Slow         Effect = "slow"          // the node has little CPU or little bandwidth
 	Flushless    Effect = "flushless"     // the node's segments never land, though its small puts may
 	ChoreTrouble Effect = "chore-trouble" // only deletes, or puts of packs or checkpoints, fail
+	DoorCut      Effect = "door-cut"      // only the doors cannot reach the node
+	DoorDown     Effect = "door-down"     // Node is a door, here and in the next
+	DoorFrozen   Effect = "door-frozen"
 	// Unknown is for a run whose faults come from outside. No time bound can be judged under it.
 	Unknown Effect = "unknown"
 )
@@ -234,6 +240,9 @@ type Entry struct {
 	ByMember bool    `json:"by_member,omitempty"`
 	Members  int     `json:"members,omitempty"`
 	Lacks    []Means `json:"lacks,omitempty"`
+	// Doors, in the Began entry, is how many the run has. ByDoor says that an answer came through one.
+	Doors  int  `json:"doors,omitempty"`
+	ByDoor bool `json:"by_door,omitempty"`
 
 	// Features are in the Began entry, and the rest in those of features.go.
 	Features  []Feature `json:"features,omitempty"`

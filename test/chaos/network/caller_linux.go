@@ -5,9 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"net"
-	"slices"
+	"os"
+	"sync"
+	"sync/atomic"
 
-	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
 )
 
@@ -15,20 +16,56 @@ import (
 // connection, or 0. Connections between nodes are encrypted, so nothing in them tells.
 func DialledBy(conn net.Conn, pids []int) (int, error) {
 	inode, err := socketInode(conn.RemoteAddr().(*net.TCPAddr), conn.LocalAddr().(*net.TCPAddr))
-	if errors.Is(err, unix.ENOENT) {
+	if errors.Is(err, unix.ENOENT) || err == nil && inode == 0 {
 		return 0, nil // it has hung up already
 	} else if err != nil {
 		return 0, fmt.Errorf("ask the kernel who dialled: %w", err)
 	}
+	asked, socket := turns.Add(1), fmt.Sprintf("socket:[%d]", inode)
 	for _, pid := range pids {
-		if process, err := procfs.NewProc(pid); err == nil {
-			targets, _ := process.FileDescriptorTargets() // a process that has just ended has none
-			if slices.Contains(targets, fmt.Sprintf("socket:[%d]", inode)) {
-				return pid, nil
-			}
+		listed, _ := listings.LoadOrStore(pid, &listing{})
+		if listed.(*listing).has(pid, socket, asked) {
+			return pid, nil
 		}
 	}
 	return 0, nil
+}
+
+// A listing has what one process had open. Connections that come together share one, since it takes milliseconds. If each made
+// its own, a crowd of them would outlast their handshakes on a busy machine, and their nodes would dial again without end.
+type listing struct {
+	mu    sync.Mutex
+	began int64
+	files map[string]bool
+}
+
+var (
+	listings sync.Map // a *listing for each process id
+	// turns puts questions and the starts of listings in order.
+	turns atomic.Int64
+)
+
+// has goes by a listing that began after the question was asked. A process that has just ended has nothing.
+func (l *listing) has(pid int, file string, asked int64) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.began > asked {
+		return l.files[file]
+	}
+	l.began, l.files = turns.Add(1), map[string]bool{}
+	dir, err := os.Open(fmt.Sprintf("/proc/%d/fd", pid))
+	if err != nil {
+		return false
+	}
+	defer dir.Close()
+	names, _ := dir.Readdirnames(0)
+	fd, target := int(dir.Fd()), make([]byte, 32)
+	for _, name := range names {
+		if n, err := unix.Readlinkat(fd, name, target); err == nil {
+			l.files[string(target[:n])] = true
+		}
+	}
+	return l.files[file]
 }
 
 // socketInode asks sock_diag(7) for one socket. /proc/net/tcp would list all on the machine.

@@ -93,6 +93,8 @@ type Proxy struct {
 	Caller func(net.Conn) string
 	// Wrap, if set, can watch or decrypt the connections to the caller and the target.
 	Wrap func(caller, callee net.Conn) (net.Conn, net.Conn)
+	// PassesResets has a reset by either end, or the target's refusal, reach the other as a reset. Otherwise all are FINs.
+	PassesResets bool
 }
 
 // Listen serves a proxy until the listener is closed, after which callers are refused as they
@@ -122,7 +124,7 @@ func (n *Network) serve(ctx context.Context, caller net.Conn, proxy Proxy) {
 	forth, back := Path{party, proxy.Party}, Path{proxy.Party, party}
 	isReset := func(cuts map[Path]Cut) bool { return cuts[forth] == Reset || cuts[back] == Reset }
 	reset := func() {
-		_ = caller.(*net.TCPConn).SetLinger(0) // fails only if it is closed already
+		resetOnClose(caller)
 		cancel()
 	}
 	if isReset(n.inForce()) { // at once, since no cut holds the TLS handshake of a Wrap
@@ -136,11 +138,17 @@ func (n *Network) serve(ctx context.Context, caller net.Conn, proxy Proxy) {
 	}()
 	callee, err := new(net.Dialer).DialContext(ctx, "tcp", proxy.Target())
 	if err != nil {
+		if proxy.PassesResets {
+			reset()
+		}
 		return
 	}
 	near := caller
+	if proxy.PassesResets {
+		near, callee = resetWatch{caller, callee}, resetWatch{callee, caller}
+	}
 	if proxy.Wrap != nil {
-		near, callee = proxy.Wrap(caller, callee)
+		near, callee = proxy.Wrap(near, callee)
 	}
 	relay(ctx, near, callee, n.hold(ctx, forth, near), n.hold(ctx, back, callee))
 }

@@ -5,6 +5,7 @@ import (
 	"net"
 	"os"
 	"runtime"
+	"sync"
 	"testing"
 	"time"
 )
@@ -88,6 +89,23 @@ func TestTheDiallerIsFoundAmongProcesses(t *testing.T) {
 	_, callee := connect(t, new(Network))
 	if pid, err := DialledBy(callee, []int{os.Getppid(), os.Getpid()}); pid != os.Getpid() {
 		t.Errorf("got process %d (%v), want this one", pid, err)
+	}
+}
+
+func TestEachOfACrowdOfConnectionsIsTracedToItsProcess(t *testing.T) {
+	listener := must(net.Listen("tcp", "127.0.0.1:0"))
+	defer listener.Close()
+	var crowd sync.WaitGroup
+	defer crowd.Wait()
+	for range 100 {
+		caller, callee := must(net.Dial("tcp", listener.Addr().String())), must(listener.Accept())
+		crowd.Go(func() {
+			defer caller.Close()
+			defer callee.Close()
+			if pid, err := DialledBy(callee, []int{os.Getppid(), os.Getpid()}); pid != os.Getpid() {
+				t.Errorf("got process %d (%v), want this one", pid, err)
+			}
+		})
 	}
 }
 

@@ -41,6 +41,9 @@ func relay(ctx context.Context, caller, callee net.Conn, forth, back hold) {
 	directions.Wait()
 }
 
+// A Watcher is a connection that is told, before each write, how long the proxy has held those bytes.
+type Watcher interface{ Held(time.Duration) }
+
 type chunk struct {
 	bytes  []byte
 	readAt time.Time
@@ -65,6 +68,9 @@ func pump(ctx context.Context, from, to net.Conn, hold hold) {
 		}
 		hold(ctx, c)
 		if len(c.bytes) > 0 && ctx.Err() == nil { // a reset ends the hold before it closes the connections
+			if watcher, watches := to.(Watcher); watches {
+				watcher.Held(time.Since(c.readAt))
+			}
 			_, gone = to.Write(c.bytes)
 		}
 	}

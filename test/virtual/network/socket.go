@@ -120,6 +120,13 @@ func (l *Listener) EmptyAt() time.Time {
 	return l.emptyAt
 }
 
+// IsEmpty implements door.Listener.
+func (l *Listener) IsEmpty() bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return len(l.backlog) == 0
+}
+
 func (l *Listener) Addr() net.Addr                { return net.TCPAddrFromAddrPort(l.address) }
 func (l *Listener) SetDeadline(t time.Time) error { return l.change(func() { l.deadline = t }) }
 func (l *Listener) Close() error                  { return l.change(l.close) }

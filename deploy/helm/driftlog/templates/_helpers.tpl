@@ -8,3 +8,14 @@ name: {{ .Release.Name | quote }}
 labels:
   {{- include "driftlog.selector" . | nindent 2 }}
 {{- end }}
+
+{{- define "driftlog.doorSelector" -}}
+app.kubernetes.io/name: driftlog-door
+app.kubernetes.io/instance: {{ .Release.Name | quote }}
+{{- end }}
+
+{{- define "driftlog.doorMetadata" -}}
+name: {{ printf "%s-door" .Release.Name | quote }}
+labels:
+  {{- include "driftlog.doorSelector" . | nindent 2 }}
+{{- end }}

@@ -20,6 +20,9 @@ spec:
     metadata:
       labels:
         {{- include "driftlog.selector" . | nindent 8 }}
+        {{- if .Values.azure.clientId }}
+        azure.workload.identity/use: "true"
+        {{- end }}
       annotations: {{ toJson .Values.podAnnotations }}
     spec:
       serviceAccountName: {{ .Release.Name | quote }}
@@ -46,11 +49,22 @@ spec:
             - --advertise=[$(POD_IP)]:9092
             - --peer-listen=:9093
             - --peer-advertise=[$(POD_IP)]:9093
+            - --door-listen=:9095
+            - --door-advertise=[$(POD_IP)]:9095
+            {{- with .Values.doors.trusted }}
+            - {{ printf "--door-trusted=%s" (join "," .) | quote }}
+            {{- end }}
             - --http=:8080
             - --memory={{ int .Values.memoryMiB }}MiB
             - --log-json
             {{- with .Values.s3Endpoint }}
             - {{ printf "--s3-endpoint=%s" . | quote }}
+            {{- end }}
+            {{- with .Values.storeEndpoint }}
+            - {{ printf "--store-endpoint=%s" . | quote }}
+            {{- end }}
+            {{- with .Values.s3KmsKey }}
+            - {{ printf "--s3-kms-key=%s" . | quote }}
             {{- end }}
             {{- if .Values.tls.secret }}
             - --tls-cert=/tls/tls.crt
@@ -64,6 +78,21 @@ spec:
             {{- end }}
             {{- with .Values.sasl }}
             - --sasl={{ join "," . }}
+            {{- end }}
+            {{- if has "oauthbearer" .Values.sasl }}
+            - {{ printf "--oidc-issuer=%s" (required "oauthbearer needs oidc.issuer" .Values.oidc.issuer) | quote }}
+            - {{ printf "--oidc-audience=%s" (required "oauthbearer needs oidc.audiences" (join "," .Values.oidc.audiences)) | quote }}
+            {{- else if .Values.oidc.issuer }}
+            {{- fail "oidc.issuer needs oauthbearer in sasl" }}
+            {{- end }}
+            {{- with .Values.oidc.userClaim }}
+            - {{ printf "--oidc-user-claim=%s" . | quote }}
+            {{- end }}
+            {{- with .Values.oidc.keys }}
+            - {{ printf "--oidc-keys=%s" . | quote }}
+            {{- end }}
+            {{- if .Values.oidc.caSecret }}
+            - --oidc-ca=/oidc/ca.crt
             {{- end }}
             {{- with .Values.superUsers }}
             - {{ printf "--super-users=%s" (join ";" .) | quote }}
@@ -79,6 +108,15 @@ spec:
             {{- else if not (or .Values.sasl .Values.tls.clientCA) }}
             {{- fail "set sasl or tls.clientCA, or allowOpen=true if all who can reach a pod may have full access" }}
             {{- end }}
+            {{- with .Values.azure.storageAccount }}
+            - {name: AZURE_STORAGE_ACCOUNT, value: {{ quote . }}}
+            {{- end }}
+            {{- with .Values.azure.clientId }}
+            - {name: AZURE_CLIENT_ID, value: {{ quote . }}}
+            {{- end }}
+            {{- if .Values.google.keySecret }}
+            - {name: GOOGLE_APPLICATION_CREDENTIALS, value: /google/key.json}
+            {{- end }}
           {{- with .Values.credentialsSecret }}
           envFrom:
             - secretRef: {name: {{ quote . }}}
@@ -86,6 +124,7 @@ spec:
           ports:
             - {name: kafka, containerPort: 9092}
             - {name: peer, containerPort: 9093}
+            - {name: door, containerPort: 9095}
             - {name: http, containerPort: 8080}
           readinessProbe:
             httpGet: {path: /readyz, port: http, scheme: {{ $scheme }}}
@@ -104,9 +143,18 @@ spec:
             allowPrivilegeEscalation: false
             capabilities: {drop: [ALL]}
             seccompProfile: {type: RuntimeDefault}
-      {{- with .Values.tls.secret }}
+      {{- if or .Values.tls.secret .Values.google.keySecret .Values.oidc.caSecret }}
+      {{- $secrets := dict "tls" .Values.tls.secret "google" .Values.google.keySecret "oidc" .Values.oidc.caSecret }}
           volumeMounts:
-            - {name: tls, mountPath: /tls, readOnly: true}
+            {{- range $name, $secret := $secrets }}
+            {{- if $secret }}
+            - {name: {{ $name }}, mountPath: /{{ $name }}, readOnly: true}
+            {{- end }}
+            {{- end }}
       volumes:
-        - {name: tls, secret: {secretName: {{ quote . }}}}
+        {{- range $name, $secret := $secrets }}
+        {{- if $secret }}
+        - {name: {{ $name }}, secret: {secretName: {{ quote $secret }}}}
+        {{- end }}
+        {{- end }}
       {{- end }}

@@ -1,4 +1,4 @@
-# For a client's first connection, and the console. After that, clients go to the pods themselves.
+# For the console, and the first connection of a client that uses no door. After that it goes to the pods themselves.
 apiVersion: v1
 kind: Service
 metadata:

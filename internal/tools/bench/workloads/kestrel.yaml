@@ -1,4 +1,4 @@
-about: Kestrel at full size, from many machines (docs/scaling.md). The target is ack p99 within 1.4 R.
+about: Kestrel at full size, from many machines (docs/performance.md). The target is ack p99 within 1.4 R.
 rate: 600000
 producers: 40000
 light: {producers: 39800, per_connection: 1}

@@ -5,7 +5,9 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"log"
+	"net"
 	"os"
 	"strings"
 	"syscall"
@@ -32,6 +34,7 @@ func runSession(ctx context.Context) error {
 	session, err := kgo.NewGroupTransactSession(
 		kgo.SeedBrokers(strings.Split(os.Args[1], ",")...), kgo.TransactionalID(os.Args[2]),
 		kgo.TransactionTimeout(time.Minute), // as in the other clients
+		kgo.Dialer(dial),
 		kgo.ConsumerGroup("app"), kgo.ConsumeTopics("payments"), kgo.FetchIsolationLevel(kgo.ReadCommitted()),
 		kgo.WithLogger(kgo.BasicLogger(os.Stderr, kgo.LogLevelInfo, func() string { return time.Now().Format("15:04:05.000 ") })),
 	)
@@ -61,4 +64,32 @@ func runSession(ctx context.Context) error {
 			log.Print("outlasted the stock timeout: ", took)
 		}
 	}
+}
+
+// dial is the client's own, but for the text of a timeout.
+func dial(ctx context.Context, network, address string) (net.Conn, error) {
+	conn, err := (&net.Dialer{Timeout: 10 * time.Second}).DialContext(ctx, network, address)
+	if err != nil {
+		return nil, err
+	}
+	return watchedConn{conn}, nil
+}
+
+// A watchedConn says if a timeout was not the node's doing. A process that wakes from a freeze may see its deadline before its answer.
+type watchedConn struct{ net.Conn }
+
+func (c watchedConn) Read(p []byte) (int, error) {
+	n, err := c.Conn.Read(p)
+	if errors.Is(err, os.ErrDeadlineExceeded) && c.answerWaits() {
+		err = fmt.Errorf("%w, with its answer waiting", err)
+	}
+	return n, err
+}
+
+func (c watchedConn) answerWaits() (waits bool) {
+	socket, err := c.Conn.(syscall.Conn).SyscallConn()
+	return err == nil && socket.Control(func(fd uintptr) {
+		n, _, err := syscall.Recvfrom(int(fd), make([]byte, 1), syscall.MSG_PEEK) // which does not block
+		waits = err == nil && n > 0
+	}) == nil && waits
 }

@@ -1,11 +1,14 @@
 """Copies payments in a consume-transform-produce loop. It aborts every seventh transaction, and does that work again."""
 
+import faulthandler
 import itertools
+import signal
 import sys
 import time
 
 from confluent_kafka import Consumer, KafkaException, Producer, TopicPartition
 
+faulthandler.register(signal.SIGQUIT)  # as a JVM does
 brokers, name = sys.argv[1:3]
 producer = Producer({"bootstrap.servers": brokers, "transactional.id": name})
 consumer = Consumer({"bootstrap.servers": brokers, "group.id": "app", "enable.auto.commit": False, "auto.offset.reset": "earliest"})

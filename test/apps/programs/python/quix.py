@@ -1,9 +1,12 @@
 """Copies payments, and totals them by merchant in Quix Streams' state."""
 
+import faulthandler
+import signal
 import sys
 
 from quixstreams import Application
 
+faulthandler.register(signal.SIGQUIT)  # as a JVM does
 brokers, _, state_dir = sys.argv[1:]
 app = Application(brokers, consumer_group="app", state_dir=state_dir, processing_guarantee="exactly-once", auto_offset_reset="earliest")
 

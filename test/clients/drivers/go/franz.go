@@ -17,7 +17,7 @@ func init() { libraries["franz-go"] = modes{"produce": produceWithFranz, "consum
 var consumerProtocol kgo.Opt
 
 var franzCodecs = map[string]kgo.CompressionCodec{
-	"gzip": kgo.GzipCompression(), "snappy": kgo.SnappyCompression(), "lz4": kgo.Lz4Compression(), "zstd": kgo.ZstdCompression(),
+	"none": kgo.NoCompression(), "gzip": kgo.GzipCompression(), "snappy": kgo.SnappyCompression(), "lz4": kgo.Lz4Compression(), "zstd": kgo.ZstdCompression(),
 }
 
 func newFranzClient(j job, options ...kgo.Opt) (*kgo.Client, error) {

@@ -1,6 +1,10 @@
+import java.io.BufferedOutputStream;
 import java.io.BufferedReader;
+import java.io.FileDescriptor;
+import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.InputStreamReader;
+import java.io.PrintStream;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.Arrays;
@@ -26,6 +30,8 @@ import org.apache.kafka.common.serialization.StringSerializer;
 /** Drives Apache Kafka's Java client, 2.0 or later. The contract is in test/clients/README.md. */
 public final class Driver {
     private static final BufferedReader INPUT = new BufferedReader(new InputStreamReader(System.in, StandardCharsets.UTF_8));
+    /** It writes only whole lines, and no more at once than a pipe takes whole, so a kill tears none. */
+    private static final PrintStream OUTPUT = new PrintStream(new BufferedOutputStream(new FileOutputStream(FileDescriptor.out), 4096));
     private static final Duration POLL = Duration.ofMillis(100);
 
     public static void main(String[] args) throws IOException {
@@ -105,8 +111,9 @@ public final class Driver {
     private static void poll(KafkaConsumer<String, String> consumer) {
         try {
             for (ConsumerRecord<String, String> event : consumer.poll(POLL)) {
-                report("event", "key", event.key(), "value", event.value(), "partition", event.partition(), "offset", event.offset());
+                write("event", "key", event.key(), "value", event.value(), "partition", event.partition(), "offset", event.offset());
             }
+            OUTPUT.flush();
         } catch (KafkaException error) {
             report("error", "error", error.toString());
             throw error;
@@ -142,20 +149,28 @@ public final class Driver {
         public void close() { }
     }
 
-    /** Prints one line of JSON. Fields are names and values in turn. */
     private static void report(String kind, Object... fields) {
+        write(kind, fields);
+        OUTPUT.flush();
+    }
+
+    /** Adds one line of JSON. Fields are names and values in turn. */
+    private static void write(String kind, Object... fields) {
         StringBuilder line = new StringBuilder("{\"kind\":\"" + kind + "\",\"unix_ms\":" + System.currentTimeMillis());
         for (int i = 0; i < fields.length; i += 2) {
             line.append(",\"").append(fields[i]).append("\":");
             line.append(fields[i + 1] instanceof String text ? quote(text) : fields[i + 1]);
         }
-        System.out.println(line.append('}'));
+        byte[] bytes = line.append("}\n").toString().getBytes(StandardCharsets.UTF_8);
+        OUTPUT.write(bytes, 0, bytes.length);
     }
 
     private static String quote(String text) {
-        StringBuilder quoted = new StringBuilder("\"");
+        StringBuilder quoted = new StringBuilder(text.length() + 16).append('"');
         for (char c : text.toCharArray()) {
-            if (c < ' ' || c == '"' || c == '\\') {
+            if (c == '"' || c == '\\') {
+                quoted.append('\\').append(c);
+            } else if (c < ' ') {
                 quoted.append(String.format("\\u%04x", (int) c));
             } else {
                 quoted.append(c);

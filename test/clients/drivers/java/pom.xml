@@ -21,6 +21,23 @@
   </dependencies>
 
   <profiles>
+    <!-- What the client needs to get tokens from an OIDC provider. The tools bring their own. -->
+    <profile>
+      <id>oidc</id>
+      <activation><activeByDefault>true</activeByDefault></activation>
+      <dependencies>
+        <dependency>
+          <groupId>com.fasterxml.jackson.core</groupId>
+          <artifactId>jackson-databind</artifactId>
+          <version>2.19.0</version>
+        </dependency>
+        <dependency>
+          <groupId>org.bitbucket.b_c</groupId>
+          <artifactId>jose4j</artifactId>
+          <version>0.9.6</version>
+        </dependency>
+      </dependencies>
+    </profile>
     <profile>
       <id>tools</id>
       <dependencies>

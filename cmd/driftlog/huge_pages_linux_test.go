@@ -1,0 +1,39 @@
+package main
+
+import (
+	"fmt"
+	"os"
+	"strings"
+	"testing"
+)
+
+// advisedBytes adds up the process's mappings that are marked for huge pages.
+func advisedBytes(t *testing.T) (bytes int64) {
+	maps, err := os.ReadFile("/proc/self/smaps")
+	if err != nil {
+		t.Fatal(err)
+	}
+	var kib int64
+	for line := range strings.Lines(string(maps)) {
+		if strings.HasPrefix(line, "Size:") {
+			fmt.Sscanf(line, "Size: %d", &kib)
+		} else if strings.HasPrefix(line, "VmFlags:") && strings.Contains(line, " hg") {
+			bytes += kib << 10
+		}
+	}
+	return bytes
+}
+
+// This rests on how Go's runtime maps its heap, and so a new release of Go may break it.
+func TestAdviceForHugePagesOutlastsItsArray(t *testing.T) {
+	if _, err := os.Stat("/sys/kernel/mm/transparent_hugepage"); err != nil {
+		t.Skip("the kernel has no huge pages")
+	}
+	before := advisedBytes(t)
+	if adviseHugePages(leastHeapForHugePages - 1); advisedBytes(t) != before {
+		t.Error("a small heap was advised")
+	}
+	if adviseHugePages(leastHeapForHugePages); advisedBytes(t) < leastHeapForHugePages/hugeDivisor {
+		t.Errorf("%d bytes are advised", advisedBytes(t))
+	}
+}

@@ -1,0 +1,27 @@
+package transaction
+
+import (
+	"cmp"
+	"context"
+	"slices"
+
+	"driftlog/internal/coordinator/shard"
+	"driftlog/internal/format"
+)
+
+// List returns the ids of the shards that this node lists, by name.
+func (c *Coordinator) List(ctx context.Context, from shard.Repeater, r ListRequest) (all []Listing, err error) {
+	err = c.config.Lists(ctx, from, func(ids []format.Shard) error {
+		all, err = c.ListShards(ctx, ids, r)
+		return err
+	})
+	return all, err
+}
+
+// ListShards returns the ids of some shards, by name, whichever nodes have them.
+func (c *Coordinator) ListShards(ctx context.Context, ids []format.Shard, r ListRequest) ([]Listing, error) {
+	lists, err := shard.AskEach(ctx, ids, func(id format.Shard) shard.Pending[[]Listing] { return ask[[]Listing](c, id, listKind, r) })
+	all := slices.Concat(lists...)
+	slices.SortFunc(all, func(a, b Listing) int { return cmp.Compare(a.ID, b.ID) })
+	return all, err
+}

@@ -1,0 +1,175 @@
+package importer
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"golang.org/x/sync/errgroup"
+
+	"driftlog/internal/catalog"
+	"driftlog/internal/sleep"
+)
+
+const (
+	// maxRounds is how often a cutover goes back for events that came meanwhile.
+	maxRounds = 3
+	// tailOffsets is how much of a topic is compared again once it has been cut over.
+	tailOffsets = 100
+
+	tooLate = "The topic was cut over and has changed here since, so the source's later events cannot keep their offsets. Leave it out to go on with the others"
+)
+
+// catchUp copies and compares until the source has nothing more.
+func (im *importer) catchUp(ctx context.Context) error {
+	for round := 1; ; round++ {
+		if err := im.copyAndCompare(ctx); err != nil {
+			return err
+		}
+		if im.Snapshot {
+			// What has replaced an orphan may be just past the copy's end.
+			if err := im.checkOrphans(); err == nil || round == maxRounds {
+				return err
+			}
+			continue
+		}
+		if err := im.survey(ctx); err != nil {
+			return err
+		}
+		growing, err := im.firstGrowing(ctx)
+		switch {
+		case err != nil:
+			return err
+		case growing == "":
+			return im.checkOrphans()
+		case round == maxRounds:
+			return fmt.Errorf("%w: %s", ErrSourceInUse, growing)
+		}
+	}
+}
+
+// copyAndCompare compares close behind the copy, while both clusters still have the events in memory.
+func (im *importer) copyAndCompare(ctx context.Context) error {
+	working, ctx := errgroup.WithContext(ctx)
+	copying, copied := context.WithCancel(ctx)
+	defer copied()
+	working.Go(func() error {
+		err := im.copyRound(ctx)
+		if err == nil {
+			copied()
+		}
+		return err
+	})
+	working.Go(func() error {
+		for more := true; more; {
+			more = sleep.For(copying, copyInterval)
+			if err := im.compareRound(ctx); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+	return working.Wait()
+}
+
+// ErrSourceInUse refuses a cutover that would leave events behind.
+var ErrSourceInUse = errors.New("the source still has producers")
+
+// firstGrowing names a partition in which either side has more than has been compared.
+func (im *importer) firstGrowing(ctx context.Context) (growing string, _ error) {
+	_, partitions := im.list(false)
+	ours, err := im.ask(ctx, im.target, partitions, latest, uncommitted)
+	if err != nil {
+		return "", err
+	}
+	theirs, err := im.ask(ctx, im.source, partitions, latest, uncommitted)
+	for _, p := range partitions {
+		p.copied.Store(ours[p.place])
+		if compared := p.compared.Load(); growing == "" && max(theirs[p.place], ours[p.place]) > compared {
+			growing = fmt.Sprintf("%v has new events, or an open transaction, from offset %d", p.place, compared)
+		}
+	}
+	return growing, err
+}
+
+// cutOver gives the topics the source's starts and commits, and only then unlocks them.
+func (im *importer) cutOver(ctx context.Context) ([]Group, error) {
+	if err := im.checkTails(ctx); err != nil {
+		return nil, err
+	}
+	topics, partitions := im.list(false)
+	if err := im.noteStarts(ctx, partitions); err != nil {
+		return nil, err
+	}
+	ourStarts, err := im.ask(ctx, im.target, partitions, earliest, uncommitted)
+	if err != nil {
+		return nil, err
+	}
+	for _, p := range partitions {
+		if ourStarts[p.place] > p.start {
+			im.Warn("%v: offsets %d to %d have been deleted from the target, and the source still has them", p.place, p.start, ourStarts[p.place]-1)
+		}
+	}
+	if err := im.trim(ctx, partitions); err != nil {
+		return nil, err
+	}
+	groups, err := im.carryCommits(ctx, true)
+	if err != nil {
+		return nil, err
+	}
+	changes := map[string]map[string]*string{}
+	for _, t := range topics {
+		changes[t.name] = map[string]*string{catalog.ImportLock: nil}
+	}
+	if err := im.insist(ctx, func() error { return im.target.configure(ctx, changes) }); err != nil {
+		return nil, err
+	}
+	_, finished := im.list(true)
+	if err := im.forget(ctx, append(finished, partitions...)); err != nil {
+		im.Warn("the group %s is no longer needed for these topics, and could not be deleted: %v", progressGroup, err)
+	}
+	return groups, nil
+}
+
+// checkTails is for topics that an earlier run has cut over. It finds events that have reached the source since.
+func (im *importer) checkTails(ctx context.Context) error {
+	topics, partitions := im.list(true)
+	if err := im.setGoals(ctx, partitions); err != nil {
+		return err
+	}
+	ends, err := im.ask(ctx, im.target, partitions, latest, uncommitted)
+	var all []*comparison
+	for _, t := range topics {
+		for _, p := range t.partitions {
+			if err == nil && p.goal > ends[p.place] {
+				err = Mismatch{position{p.place, ends[p.place]}, "only the source has that offset"}
+			}
+			all = append(all, &comparison{partition: p, from: max(0, p.goal-tailOffsets), to: p.goal, sparse: t.compacted, cleanedTo: p.goal})
+		}
+	}
+	if err == nil {
+		err = im.compareAll(ctx, all)
+	}
+	if _, differs := errors.AsType[Mismatch](err); differs {
+		return fmt.Errorf("%v\n%s", err, tooLate)
+	}
+	return err
+}
+
+func (im *importer) carryCommits(ctx context.Context, finishedToo bool) (groups []Group, _ error) {
+	err := im.insist(ctx, func() (err error) {
+		ends, finished := map[place]int64{}, map[string]bool{}
+		_, partitions := im.list(false)
+		for _, p := range partitions {
+			ends[p.place] = p.copied.Load()
+		}
+		if _, partitions = im.list(true); finishedToo {
+			for _, p := range partitions {
+				ends[p.place], finished[p.topic] = p.goal, true
+			}
+		}
+		groups, err = im.commits.carry(ctx, ends, finished)
+		return err
+	})
+	return groups, err
+}

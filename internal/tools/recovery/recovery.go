@@ -1,0 +1,212 @@
+// Package recovery makes a new cluster of a bucket that lacks some of its objects, as a lagging copy does.
+//
+// It promises that each partition is then a prefix of what it was, that no transaction is half visible, and that
+// no commit lies past its partition's end. It changes and deletes none of the old cluster's state. The new cluster
+// has the old packs where they are and all else under keys of its own, and one last put makes it the bucket's:
+// see [format.Recovery]. So a run can stop anywhere, and an object that arrives later changes no answer.
+//
+// # Where to start
+//
+//	recovery.go      [Examine] makes a [Plan] from the steps below, and writes nothing
+//	catalog.go       the topics, users and ACLs
+//	lanes.go         folds as much of each lane as is there
+//	logs.go          how far each partition is whole; packs.go reads indexes and batches
+//	shards.go        what groups and transactions did
+//	horizon.go       up to when each log and shard is proven to lack nothing
+//	transactions.go  cuts the logs back until each transaction is whole or absent; scan.go finds their parts,
+//	                 unwitnessed.go judges those whose record is gone, and merged.go the states that cannot be cut
+//	skip.go          gives no lost offset to a new event
+//	write.go         [Plan.Apply]; report.go is what people are told
+package recovery
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"driftlog/internal/catalog"
+	"driftlog/internal/cluster/roster"
+	"driftlog/internal/format"
+	"driftlog/internal/store"
+	"driftlog/internal/store/driver"
+)
+
+// DefaultMaxLag is what S3's Replication Time Control promises.
+const DefaultMaxLag = 15 * time.Minute
+
+// forever is a time, in Unix milliseconds as all here are, that comes after every other.
+const forever = math.MaxInt64 / 2
+
+// ErrEmpty means that no cluster has ever used the store.
+var ErrEmpty = errors.New("there is no Driftlog cluster in this store")
+
+// Options say how to recover.
+type Options struct {
+	// MaxLag is how far before the newest object any may be missing. With 0, none is.
+	MaxLag time.Duration
+	// KeepUnproven keeps transactions whose records are gone as they are, though they may be half visible.
+	KeepUnproven bool
+	// TrustOldPacks does not look for those from before the lag, so that the time does not follow the log's age.
+	TrustOldPacks bool
+	// ReuseOffsets keeps offsets dense, though a consumer that stands past the cut then skips new events.
+	ReuseOffsets bool
+	// WithDeleted shows the bucket's deleted objects too. It is nil unless the bucket has versioning.
+	WithDeleted store.Bucket
+	// Security becomes the cluster's if the catalog that is left asks for no login.
+	Security format.Security
+	// NoSecurity vouches that the cluster asked for none.
+	NoSecurity bool
+}
+
+// A Plan is the cluster that a bucket can become.
+type Plan struct {
+	Report Report
+
+	Options
+	bucket store.Bucket
+	mark   format.Mark
+	// The raw clients see keys as they are stored, and the others the old cluster's. The sources see what has been deleted too.
+	raw, rawSource, source, current store.Client
+
+	catalog     *catalog.Snapshot
+	catalogTime time.Time
+	// catalogShort says that slots are known to be missing from its end.
+	catalogShort bool
+	access       format.AccessChange
+	// firstIDBlock is that of the last recovery, if there was one.
+	firstIDBlock int64
+
+	lanes        []*lane
+	packs        *packs
+	deletedPacks []format.PackID
+	logs         map[format.Partition]*log
+	order        []*log
+	shards       [format.Shards]shardHistory
+	// unprovenBases would matter only if the cluster's first transaction were in the lag.
+	unprovenBases []string
+	// newest is the latest time that any object speaks of.
+	newest int64
+}
+
+func clientOf(bucket store.Bucket, mark format.Mark) store.Client {
+	d := driver.NewDriver(bucket, driver.DriverOptions{})
+	d.UseMark(mark, nil)
+	return store.Impatient(d)
+}
+
+// Examine finds the latest state that is whole. No node may be using the bucket: see [AwaitStillness].
+func Examine(ctx context.Context, bucket store.Bucket, opts Options) (*Plan, error) {
+	p := &Plan{Options: opts, bucket: bucket, raw: store.Impatient(driver.NewDriver(bucket, driver.DriverOptions{}))}
+	source := cmp.Or(opts.WithDeleted, bucket)
+	p.rawSource = store.Impatient(driver.NewDriver(source, driver.DriverOptions{}))
+	mark, used, err := roster.ReadMark(ctx, p.rawSource)
+	if err != nil {
+		return nil, err
+	} else if !used {
+		return nil, ErrEmpty
+	}
+	p.mark, p.source, p.current = mark, clientOf(source, mark), clientOf(bucket, mark)
+	p.packs = newPacks(p.source)
+	steps := []func(context.Context) error{p.readCatalog, p.readLanes, p.settleSecurity, p.findLogs, p.readShards, p.settleTransactions, p.describe}
+	for _, step := range steps {
+		if err := step(ctx); err != nil {
+			var names driver.KeyNames
+			names.UseMark(mark)
+			return nil, names.InError(err)
+		}
+	}
+	return p, nil
+}
+
+// ErrLive refuses a bucket that something is writing to.
+var ErrLive = errors.New("the bucket is in use")
+
+// AwaitStillness returns ErrLive if a heartbeat changes. A copy has recent ones that never will, so it may take a beat to tell.
+func AwaitStillness(ctx context.Context, bucket store.Bucket, waiting func(time.Duration)) error {
+	const beat, look = 12 * time.Second, 500 * time.Millisecond
+	client, beats := store.Impatient(driver.NewDriver(bucket, driver.DriverOptions{})), map[format.NodeID]uint64{}
+	for waited := time.Duration(0); waited <= beat; waited += look {
+		census, err := roster.PreviewCensus(ctx, client, time.Now)
+		if err != nil || len(census) == 0 {
+			return err
+		}
+		for _, h := range census {
+			if last, known := beats[h.Statement.ID]; waited > 0 && (!known || last != h.Beat) {
+				return fmt.Errorf("%w: the node at %s is running on it, or is still being replicated to it; stop every node and the replication", ErrLive, h.Statement.Address())
+			}
+			beats[h.Statement.ID] = h.Beat
+		}
+		if waited == 0 {
+			waiting(beat)
+		}
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-time.After(look):
+		}
+	}
+	return nil
+}
+
+// How many lanes, partitions and small requests are worked on side by side.
+const lanesAtOnce, logsAtOnce, requestsAtOnce = 8, 32, 128
+
+// each calls do for so many items side by side, and returns the first error.
+func each[T any](items []T, atOnce int, do func(i int, item T) error) error {
+	var group errgroup.Group
+	group.SetLimit(atOnce)
+	for i, item := range items {
+		group.Go(func() error { return do(i, item) })
+	}
+	return group.Wait()
+}
+
+func get(ctx context.Context, client store.Client, key string, r store.Range) store.Result {
+	return store.Do(ctx, client, store.Request{Op: store.Get, Class: store.Live, Key: key, Range: r})
+}
+
+// getHead reads an object's head, and perhaps more.
+func getHead(ctx context.Context, client store.Client, key string) store.Result {
+	const guessBytes = 8 << 10
+	got := get(ctx, client, key, store.Range{Length: guessBytes})
+	if headBytes, lacks := got.LacksHead(); lacks {
+		return get(ctx, client, key, store.Range{Length: int64(headBytes)})
+	}
+	return got
+}
+
+func put(ctx context.Context, client store.Client, key string, object []byte) error {
+	return store.Do(ctx, client, store.Request{Op: store.Put, Class: store.Live, Key: key, Body: [][]byte{object}}).Err
+}
+
+func listPage(ctx context.Context, client store.Client, prefix, after string, limit int) ([]store.Object, error) {
+	return store.Do(ctx, client, store.Request{Op: store.List, Class: store.Live, Key: prefix, After: after, Limit: limit}).Listing()
+}
+
+func list(ctx context.Context, client store.Client, prefix, after string) (objects []store.Object, err error) {
+	for {
+		page, err := listPage(ctx, client, prefix, after, store.MaxListKeys)
+		if objects = append(objects, page...); err != nil || len(page) < store.MaxListKeys {
+			return objects, err
+		}
+		after = page[len(page)-1].Key
+	}
+}
+
+// unusable reports whether an error says that an object is absent or damaged. A failed read proves neither, and ends the run.
+func unusable(err error) bool {
+	return errors.Is(err, store.ErrNotFound) || errors.Is(err, format.ErrDamaged)
+}
+
+// unlessUnusable returns only an error that must end the run.
+func unlessUnusable(err error) error {
+	if unusable(err) {
+		return nil
+	}
+	return err
+}

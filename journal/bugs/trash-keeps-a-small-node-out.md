@@ -1,0 +1,14 @@
+# Deleting topics no longer brought a small node back
+
+**How it showed.** `TestASmallNodeLeavesWhenTheCatalogOutgrowsItAndComesBackWhenThatFits` failed when it first met the trash. The node would have stayed out for a day.
+
+**The cause.** A topic in the trash takes a node's memory as any other does.
+
+| option, weighed by reasoning | |
+|---|---|
+| Leave the trash out of the count. | The node would take lanes with no memory for them. |
+| Tell the operator to purge. | It loses nothing. But a deletion has always made room at once, and a change that needs room purges already. |
+| **Purge for that node.** | Chosen. Only for one that yields, while the catalog is over twice its share, and only if the topics that are not deleted fit that share. The fewest go, with the cause `room` on the record. |
+
+**The cost.** Starting a node with far too little memory, in a cluster whose catalog is mostly trash, ends some deleted topics early. For the smallest node that takes a catalog of over 40 MiB.
+A node that is too small even to start is not seen, and its error says to purge.

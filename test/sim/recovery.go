@@ -1,0 +1,286 @@
+package sim
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"driftlog/internal/format"
+	"driftlog/internal/store"
+	"driftlog/internal/store/driver"
+	"driftlog/internal/tools/recovery"
+)
+
+// CopiesPerSeed is how many lagging copies are made of each run's bucket.
+const CopiesPerSeed = 8
+
+// A replication is every change to the bucket, in order.
+type replication struct{ changes []objectChange }
+
+// An objectChange with no data is a delete.
+type objectChange struct {
+	at   time.Duration
+	key  string
+	data []byte
+}
+
+func (r *replication) note(at time.Duration, key string, data []byte) {
+	if r != nil {
+		r.changes = append(r.changes, objectChange{at, key, data})
+	}
+}
+
+// RecoveryCoverage counts what the copies have needed.
+type RecoveryCoverage map[string]int
+
+// RecoveryPaths are its keys, but for copyRefused, which is too rare to count on.
+var RecoveryPaths = []string{copiesMade, eventsLost, cutForTransactions, markersAdded, commitsMovedBack, catalogCut, packsUndeleted, recoveryKilled, groupsErased}
+
+const (
+	copiesMade         = "a copy is recovered"
+	eventsLost         = "events are known to be lost"
+	cutForTransactions = "a log is cut for a transaction"
+	markersAdded       = "markers are added"
+	commitsMovedBack   = "a commit is moved back"
+	groupsErased       = "a group loses its commits"
+	copyRefused        = "a copy is refused"
+	catalogCut         = "the catalog is known to be short"
+	packsUndeleted     = "deleted packs are brought back"
+	recoveryKilled     = "a recovery is killed and run again"
+)
+
+// RunRecovery simulates a cluster with faults, and then recovers copies of its bucket that lag in different ways.
+func RunRecovery(seed uint64, withTrash bool) (RecoveryCoverage, error) {
+	w, reached := drawTransactions(seed, nil), RecoveryCoverage{}
+	if seed%3 == 0 {
+		w, _ = drawCompaction(seed/3, nil)
+	}
+	w.copies, w.scenario.faults[badClocks] = &replication{}, false
+	_, err := w.run(seed, func() {
+		w.startNodes()
+		if w.startClients(); w.transactions != nil {
+			w.startJobs()
+		}
+		if w.startFaults(); withTrash {
+			w.startTrashing()
+		}
+		w.runFor(w.scenario.faultyFor)
+		for i := range uint64(CopiesPerSeed) {
+			c := &laggingCopy{world: w, random: rand.New(rand.NewPCG(seed, i)), reached: reached, number: i}
+			c.draw()
+			c.recoverAndJudge()
+		}
+	})
+	return reached, err
+}
+
+// A laggingCopy is the bucket as another region had it at the moment of a disaster.
+type laggingCopy struct {
+	*world
+	random  *rand.Rand
+	reached RecoveryCoverage
+	number  uint64
+
+	// Of the objects whose keys contain slowKeys a share takes up to lag to arrive, and any other a fiftieth of that.
+	disaster, lag time.Duration
+	share         float64
+	slowKeys      string
+	// deletes says that those are replicated too, and versioned that what they delete can still be read.
+	deletes, versioned bool
+	mark               format.Mark
+	// maxLag is what the operator says, and dates are those that the copy shows for its objects.
+	maxLag time.Duration
+	dates  map[string]time.Time
+
+	current, withDeleted *driver.Memory
+	// late are the puts that had not arrived.
+	late    []objectChange
+	report  *recovery.Report
+	refused bool
+}
+
+func (c *laggingCopy) failf(text string, args ...any) {
+	c.world.failf("recovery: %s\n\tin copy %d, made at %v, in which %v of %q lags by %v; deletes %v, versions %v, --max-lag %v",
+		fmt.Sprintf(text, args...), c.number, c.disaster, c.share, c.slowKeys, c.lag, c.deletes, c.versioned, c.maxLag)
+}
+
+func pick[T any](r *rand.Rand, choices ...T) T { return choices[r.IntN(len(choices))] }
+
+func (c *laggingCopy) draw() {
+	r := c.random
+	c.disaster, c.lag = c.now/4+time.Duration(r.Int64N(int64(c.now*3/4))), pick(r, 0, 300*ms, time.Second, 3*time.Second, 10*time.Second, 30*time.Second)
+	c.share, c.slowKeys = pick(r, 0.01, 0.1, 1, 1), pick(r, "", "", "", "", "packs/", "checkpoints/", "catalog/", "epochs/", "segments/00000", "segments/00001", "/00000/", "/00001/")
+	c.deletes, c.current, c.withDeleted = r.IntN(2) == 0, driver.NewMemory(), driver.NewMemory()
+	c.versioned = c.deletes && r.IntN(2) == 0
+	if r.IntN(4) > 0 {
+		marker := format.EncodeMark(format.Nonce{byte(c.number), 1})
+		c.mark = format.MarkIn(marker)
+		c.arrive(format.MarkKey, marker)
+	}
+	c.arrive(format.ClusterKey, format.Cluster{ID: c.mark.NewID()}.Encode())
+	if c.maxLag, c.dates = recovery.DefaultMaxLag, map[string]time.Time{}; c.lag == 0 && r.IntN(2) == 0 {
+		c.maxLag = 0
+	}
+	dating := r.IntN(3) // an object has the original's date, that of its arrival, or that of a later copy
+	for _, change := range c.copies.changes {
+		delay := time.Duration(r.Float64() * float64(c.lag))
+		if !strings.Contains(change.key, c.slowKeys) || r.Float64() >= c.share {
+			delay /= 50
+		}
+		switch key := c.mark.Stored(change.key); {
+		case change.at > c.disaster || change.key == format.ClusterKey || change.data == nil && !c.deletes:
+		case change.at+delay <= c.disaster || change.key == format.CatalogKey(0):
+			if c.arrive(key, change.data); change.data != nil {
+				c.dates[key] = clockZero.Add([]time.Duration{change.at, change.at + delay, c.disaster + time.Hour}[dating]).Truncate(time.Second)
+			}
+		case change.data != nil:
+			c.late = append(c.late, objectChange{key: key, data: change.data})
+		}
+	}
+	c.late = append(c.late, objectChange{key: format.ClusterKey, data: format.Cluster{ID: c.mark.NewID()}.Encode()})
+	if c.versioned && r.IntN(2) == 0 {
+		c.deleteByMistake(pick(r, 0.05, 0.5, 1))
+	}
+}
+
+func (c *laggingCopy) arrive(key string, data []byte) {
+	if data == nil {
+		_ = c.current.Delete(background, []string{key})
+		return
+	}
+	_, _ = c.current.Put(background, key, [][]byte{data}), c.withDeleted.Put(background, key, [][]byte{data})
+}
+
+func (c *laggingCopy) deleteByMistake(share float64) {
+	for _, key := range slices.Sorted(maps.Keys(contents(c.current))) {
+		if c.random.Float64() < share {
+			c.arrive(key, nil)
+		}
+	}
+}
+
+func contents(bucket store.Bucket) map[string]string {
+	all := map[string]string{}
+	for _, object := range must(bucket.List(background, "", "", 1<<30)) {
+		all[object.Key] = string(must(bucket.Get(background, object.Key, store.Range{})))
+	}
+	return all
+}
+
+type datedBucket struct {
+	store.Bucket
+	dates map[string]time.Time
+}
+
+func (b datedBucket) List(ctx context.Context, prefix, after string, limit int) ([]store.Object, error) {
+	objects, err := b.Bucket.List(ctx, prefix, after, limit)
+	for i := range objects {
+		objects[i].Modified = b.dates[objects[i].Key]
+	}
+	return objects, err
+}
+
+func (c *laggingCopy) reusesOffsets() bool { return c.number%4 == 3 }
+
+// hasHistory reports whether the copy surely has the lanes from their beginning.
+func (c *laggingCopy) hasHistory() bool { return (!c.deletes || c.versioned) && c.lag <= time.Second }
+
+// A mortal bucket ends its user after so many writes. It has versioning, and refuses to delete.
+type mortal struct {
+	store.Bucket
+	copy       *laggingCopy
+	writesLeft atomic.Int64
+	kill       context.CancelFunc
+	deleted    atomic.Bool
+}
+
+func (m *mortal) Put(ctx context.Context, key string, body [][]byte) error {
+	if m.writesLeft.Add(-1) < 0 {
+		m.kill()
+		return context.Canceled
+	}
+	return errors.Join(m.Bucket.Put(ctx, key, body), m.copy.withDeleted.Put(ctx, key, body))
+}
+
+func (m *mortal) Delete(context.Context, []string) error { m.deleted.Store(true); return nil }
+
+// run returns nil if it was killed, or has refused the copy.
+func (c *laggingCopy) run(writes int64, apply bool) *recovery.Report {
+	ctx, kill := context.WithCancel(background)
+	defer kill()
+	bucket, options := &mortal{Bucket: datedBucket{c.current, c.dates}, copy: c, kill: kill}, recovery.Options{MaxLag: c.maxLag, ReuseOffsets: c.reusesOffsets()}
+	if bucket.writesLeft.Store(writes); c.versioned {
+		options.WithDeleted = datedBucket{c.withDeleted, c.dates}
+	}
+	plan, err := recovery.Examine(ctx, bucket, options)
+	if err == nil && apply {
+		err = plan.Apply(ctx)
+	}
+	switch {
+	case bucket.deleted.Load():
+		c.failf("it has deleted something")
+	case ctx.Err() != nil:
+		return nil
+	case errors.Is(err, recovery.ErrUnproven) && !c.hasHistory() && !apply:
+		c.refused = true
+		return nil
+	case err != nil:
+		c.failf("it fails: %v", err)
+	}
+	return &plan.Report
+}
+
+func (c *laggingCopy) note(path string, happened bool) {
+	if happened {
+		c.reached[path]++
+	}
+}
+
+func (c *laggingCopy) recoverAndJudge() {
+	if !slices.ContainsFunc(c.copies.changes, func(o objectChange) bool { return o.key == format.CatalogKey(0) && o.at <= c.disaster }) {
+		return
+	}
+	before := contents(c.current)
+	if c.report = c.run(0, false); c.report == nil && !c.refused || !maps.Equal(before, contents(c.current)) {
+		c.failf("a dry run has written to the bucket")
+	}
+	if c.note(copyRefused, c.refused); c.refused {
+		return
+	}
+	if c.random.IntN(3) == 0 {
+		c.note(recoveryKilled, c.run(c.random.Int64N(24), true) == nil)
+	}
+	if c.run(1<<62, true); c.random.IntN(4) == 0 {
+		c.run(1<<62, true) // by mistake, which must cost nothing
+	}
+	after := contents(c.current)
+	for key, data := range before {
+		if after[key] != data && key != format.ClusterKey {
+			c.failf("%s has changed", key)
+		}
+	}
+	answers := c.judge()
+	for _, o := range c.late {
+		c.arrive(o.key, o.data)
+	}
+	if c.judge() != answers {
+		c.failf("late objects have changed an answer")
+	}
+	r := c.report
+	c.note(copiesMade, true)
+	c.note(eventsLost, slices.ContainsFunc(r.Partitions, func(p recovery.Partition) bool { return p.KnownEnd > p.End }))
+	c.note(cutForTransactions, slices.ContainsFunc(r.Partitions, func(p recovery.Partition) bool { return p.ForTransactions > 0 }))
+	c.note(markersAdded, slices.ContainsFunc(r.Partitions, func(p recovery.Partition) bool { return p.Markers > 0 }))
+	c.note(commitsMovedBack, len(r.Commits) > 0)
+	if c.note(groupsErased, len(r.ErasedGroups) > 0); len(r.ErasedGroups) > 0 && c.hasHistory() {
+		c.failf("%q lose their commits, though their history is there", r.ErasedGroups)
+	}
+	c.note(catalogCut, r.CatalogShort)
+	c.note(packsUndeleted, r.UndeletedPacks > 0)
+}
