@@ -242,3 +242,10 @@ The other episode lasted from 178 to 192 s, while three to four nodes were down 
 4. **The backlog after a freeze** takes as long as the takeover, if the heir is a busy member.
 
 The next full run needs twice the stores, and should be ended early if a host takes a third of one.
+
+## The question for the release
+
+Written before machines were borrowed again. The collapse had two causes, a store without slack and a cluster that fed it, and one machine cannot load a store with 96 nodes' reads.
+
+1. With twice the stores and the same build, does the full size keep its times for the whole ten minutes? No run has lasted that long, or has compared acks with reads in three zones.
+2. If a mend of the feedback is ready, does it change that?
