@@ -1,4 +1,4 @@
-# From the repository's root: docker build -f deploy/Dockerfile -t driftlog:0.1.1-dev .
+# From the repository's root: docker build -f deploy/Dockerfile -t driftlog:0.2.0 .
 FROM --platform=$BUILDPLATFORM golang:1.26 AS build
 WORKDIR /src
 COPY go.mod go.sum ./
@@ -9,7 +9,7 @@ RUN CGO_ENABLED=0 GOARCH=$TARGETARCH go build -trimpath -o /out/driftlog ./cmd/d
 RUN mkdir /out/data
 
 FROM scratch
-LABEL org.opencontainers.image.title=driftlog org.opencontainers.image.version=0.1.1-dev
+LABEL org.opencontainers.image.title=driftlog org.opencontainers.image.version=0.2.0
 COPY --from=build /etc/ssl/certs/ca-certificates.crt /etc/ssl/certs/
 COPY --from=build /out/driftlog /driftlog
 # Only "driftlog store" writes here. A node writes no file.

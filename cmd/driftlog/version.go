@@ -11,7 +11,7 @@ import (
 )
 
 // release is also in deploy/ and CHANGELOG.md, and a test keeps them the same.
-const release = "0.1.1-dev"
+const release = "0.2.0"
 
 func versionCommand() *cobra.Command {
 	cmd := &cobra.Command{
