@@ -95,7 +95,11 @@ func TestADamagedChunkIsAnError(t *testing.T) {
 func TestACallIsCompressedOnlyIfThePeersBuildCanBe(t *testing.T) {
 	for _, old := range []bool{false, true} {
 		var wrote [3]atomic.Int64
-		echo := func(_ context.Context, _ format.NodeID, conn net.Conn) { io.Copy(struct{ io.Writer }{conn}, conn) }
+		sent, written := text(100_000), make(chan struct{}, 2)
+		echo := func(_ context.Context, _ format.NodeID, conn net.Conn) {
+			io.Copy(struct{ io.Writer }{conn}, conn)
+			written <- struct{}{}
+		}
 		listener, err := net.Listen("tcp", "127.0.0.1:0")
 		if err != nil {
 			t.Fatal(err)
@@ -129,15 +133,19 @@ func TestACallIsCompressedOnlyIfThePeersBuildCanBe(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		sent := text(100_000)
-		go conn.Write(sent)
+		go func() {
+			conn.Write(sent)
+			written <- struct{}{}
+		}()
 		got := make([]byte, len(sent))
 		if _, err := io.ReadFull(conn, got); err != nil || !bytes.Equal(got, sent) {
-			t.Errorf("with an old peer %v, the echo differs: %v", old, err)
+			t.Fatalf("with an old peer %v, the echo differs: %v", old, err)
 		}
+		<-written // a write is counted as it returns, which may be after its bytes have been read
+		conn.Close()
+		<-written
 		if there, back := wrote[2].Load(), wrote[1].Load(); (there > 50_000) != old || (back > 50_000) != old {
 			t.Errorf("with an old peer %v, %d bytes went and %d came back", old, there, back)
 		}
-		conn.Close()
 	}
 }
