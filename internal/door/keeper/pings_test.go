@@ -33,16 +33,19 @@ func TestBusyNodesAndIdleOnesAreAskedOnceASecond(t *testing.T) {
 }
 
 func TestABusyNodeThatFreezesIsLeftAsSoonWheneverItWasLastAsked(t *testing.T) {
+	const busy = 2 * viewers // the first give views, and so never rest
 	for reason, want := range map[Reason]time.Duration{Lost: missedPing, Silent: patience} {
 		for phase := time.Duration(0); phase < restInterval; phase += TickInterval {
-			w := busyWorld(t, 12, 6)
-			w.run(phase)
-			began := w.now
-			w.nodes[1].silent, w.nodes[1].flowing = true, false
-			w.change(w.nodes, func(v *protocol.View) { v.Nodes[1].Lost = reason == Lost })
-			w.run(time.Second)
-			if w.wantCuts("n1 " + string(reason)); w.cutAt-began > want {
-				t.Errorf("%v into a rest, it took %v to be %s", phase, w.cutAt-began, reason)
+			for _, frozen := range []int{1, busy - 1} {
+				w := busyWorld(t, 12, busy)
+				w.run(phase)
+				began, n := w.now, w.nodes[frozen]
+				n.silent, n.flowing = true, false
+				w.change(w.nodes, func(v *protocol.View) { v.Nodes[frozen].Lost = reason == Lost })
+				w.run(time.Second)
+				if w.wantCuts(n.id + " " + string(reason)); w.cutAt-began > want {
+					t.Errorf("%v into a rest, it took %v for %s to be %s", phase, w.cutAt-began, n.id, reason)
+				}
 			}
 		}
 	}
