@@ -81,7 +81,7 @@ func (s *sessionEnds) OnGroupManageError(err error) {
 
 // Allowed for by the fault run's checker, as a stranded member. The coordinator has kept the group, and accepts its heartbeats.
 // To start from its seeds the member empties its metadata, and takes that for a change of its topics if a poll begins before the
-// seed has answered. So the seed answers only then.
+// seed has answered, and before it has missed its coordinator. So the seed answers only then, and only then does a heartbeat fail.
 func TestAJavaMemberJoinsAnewOnceEveryBrokerThatItKnewIsGone(t *testing.T) {
 	t.Parallel()
 	var log sharedLog
@@ -95,7 +95,9 @@ func TestAJavaMemberJoinsAnewOnceEveryBrokerThatItKnewIsGone(t *testing.T) {
 	}
 	defer consumer.Kill()
 	group.awaitHeartbeats(t, 10)
+	group.await(t, "a fetch", group.fetched.Load)
 	before, logged := group.joins.Load(), len(log.String())
+	group.lingers.Store(true)
 	group.seedHeld.Store(true)
 	defer group.seedHeld.Store(false)
 	group.kill(1)
@@ -162,6 +164,9 @@ type scriptedGroup struct {
 	lastOffsetFetch                                atomic.Pointer[string]
 	// seedHeld keeps the seed's answers waiting.
 	seedHeld atomic.Bool
+	// lingers has a dead broker hold heartbeats and commits for as long, before it closes their connection.
+	lingers atomic.Bool
+	fetched atomic.Bool
 }
 
 func startScriptedGroup(t *testing.T, brokers int, partitions int32) *scriptedGroup {
@@ -217,11 +222,13 @@ func (g *scriptedGroup) serve(id int32, conn net.Conn) {
 		g.partitionsAsked.Add(int32(partitions))
 	}
 	serveRequests(input, conn, func(request kmsg.Request) kmsg.Response {
-		if id < g.dead.Load() {
-			return nil
-		}
-		for g.seedHeld.Load() && int(id) == len(g.listeners)-1 {
+		dead, key := id < g.dead.Load(), kmsg.Key(request.Key())
+		lingers := dead && g.lingers.Load() && (key == kmsg.Heartbeat || key == kmsg.OffsetCommit)
+		for g.seedHeld.Load() && (lingers || int(id) == len(g.listeners)-1) {
 			time.Sleep(10 * time.Millisecond)
+		}
+		if dead {
+			return nil
 		}
 		switch request := request.(type) {
 		case *kmsg.OffsetFetchRequest:
@@ -281,6 +288,7 @@ func (g *scriptedGroup) answer(request kmsg.Request) kmsg.Response {
 	case *kmsg.HeartbeatRequest:
 		g.heartbeats.Add(1)
 	case *kmsg.FetchRequest:
+		g.fetched.Store(true)
 		time.Sleep(10 * time.Millisecond)
 		topic := kmsg.FetchResponseTopic{Topic: "payments"}
 		for _, p := range request.Topics[0].Partitions {
