@@ -2,7 +2,8 @@
 
 One file for each decision: the problem, the options with their figures, what failed, and why one won.
 [ARCHITECTURE.md](../ARCHITECTURE.md) describes the result. [Bugs](bugs/README.md) and [reviews](reviews/README.md) have folders of their own, and `patches/` has attempts that failed.
-Some entries speak of a release 0.2, which was never made. They mean commit 7c342519, [the work that was set aside](set-aside.md) for a time.
+Older entries speak of a release 0.2 that was not made then. They mean commit 7c342519, [the work that was set aside](set-aside.md) for a time.
+The work between 5d572859 and release 0.2.0 was joined into one commit, so the commits of that time that entries name are not in the history.
 
 ## Appending
 
@@ -170,7 +171,8 @@ Some entries speak of a release 0.2, which was never made. They mean commit 7c34
 | [leaving-format-1](leaving-format-1.md) | Nodes no longer run at write version 1. A bucket is raised with no node running. |
 | [only-from-5d572859](only-from-5d572859.md) | Nodes no longer run beside builds from before 5d572859. What went with those, and why so much stays. |
 | [changes-in-0.2](changes-in-0.2.md) | Every change between the two releases, with what each fix cost. |
-| [changes-after-5b3c11be](changes-after-5b3c11be.md) | The wrong answers and stalls that were fixed up to 5d572859, with what each fix cost. |
+| [changes-after-5b3c11be](changes-after-5b3c11be.md) | The bugs that were fixed up to 5d572859, with what each fix cost. |
+| [changes-after-5d572859](changes-after-5d572859.md) | The same, from there to release 0.2.0. |
 | [joining-the-trees](joining-the-trees.md) | The features were brought back by one revert, resolved by feature. What that broke, and what the result measured. |
 | [figures-after-failures-and-bytes](figures-after-failures-and-bytes.md) | Every run of e962ba06 and e0d08466 beside 5d572859. Failures cost less, the quiet load is where it was, and most targets are missed. |
 | [set-aside](set-aside.md) | Why doors and the other features left the tree for a time, and which of their fixes stayed. |

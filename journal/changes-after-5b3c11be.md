@@ -1,6 +1,92 @@
-# The lesser fixes between 5b3c11be and 5d572859
+# The fixes up to 5d572859
 
-[The changelog](../CHANGELOG.md) has the fixes that concern data or access. These are the rest, with what each cost, as the changelog of 5d572859 had them.
+[The changelog](../CHANGELOG.md) sums these up. Here each has its conditions and its cost, as the changelog of 5d572859 had them. Unless a heading says otherwise, they were made after 5b3c11be.
+
+## Fixes that concerned data
+
+| what could happen | when | what to do |
+|---|---|---|
+| `topic trim`, `produce` or `group seek` changed the wrong partition. | A number in a flag had a leading zero, and was read as octal. | Check scripts that pad numbers. Flags are now decimal, and `0x10` is refused. |
+| A commit was replaced by an earlier one. | Its client had given the earlier one up, and the network delivered it when a cut healed. | Nothing. That is now refused [if the node sees the connection's end](../docs/known-issues.md#delayed-commit). Wait for the answer to a last commit. |
+| A KIP-848 member committed for a partition that it had given up, so input was processed twice. | It was asked to give up more while it was letting go, and then committed with its group metadata from before. | Check the output of exactly-once applications whose members joined in quick succession. |
+| A node on a copy of a live bucket joined the live cluster. That stopped every node, and acknowledged events could go to the copy. | The copy had heartbeats under 25 s old, and its node could reach the live ones. | Look for such events in the copy. Nodes now [show that they use one bucket](one-bucket.md#what-it-costs), which adds two store round trips to a start. |
+| A node deleted others' objects, such as a whole cluster. So did `doctor --mended`. | They lay below its `members/` or `unsafe/`, or among the segments or checkpoints of a cluster without a mark. | Restore them. |
+| Acknowledged events were never stored. | A proxy answered puts with an empty file, or with a bare ETag. | Compare the topics with what producers were told. Such puts are now read back. |
+| Events expired, and transactions timed out, up to a minute early. | The store's `Date` jumped by under a minute, or was that far off when a node started. | Keep machines' clocks within 3 s of the store's. Otherwise things expire late by the difference. |
+| KafkaJS reported success for sends and commits, and stored nothing. | Its sends overlapped while a node was restarted. | Look for sends that resolved with an empty list. They now fail: make a new producer then. |
+| Topics vanished, a deleted user logged in, and a new topic served a lost one's events. | The store lost an object under `catalog/`, and nodes restarted. | Check the topics, users and ACLs. Each such object now has a copy under `catalog-copies/`, which costs a change one more round trip, and each look at the catalog a second get. |
+| Two producers got one id, so that a batch could be taken for a retry. | The store lost the newest object under `ids/`. | Nothing. Each now has a copy under `id-copies/`, which costs a node a round trip every five minutes. |
+| `topic trim --offset -N` deleted events that were to stay. `group seek` and `consume` went back too little. | The topic had transactions, or had been compacted. | They now read the events to count them, which takes the right to read the topic. |
+| `driftlog user` or `driftlog acl` changed another cluster than the one in `--brokers`. | `DRIFTLOG_STORE` was set. | Check the users and ACLs of both. A flag now outranks any variable that answers the same question. |
+| `acl remove` removed all of a user's ACLs, or `group seek` moved every topic. | `DRIFTLOG_TOPIC` or `DRIFTLOG_TOPICS` was set and empty. | That is now an error, as is an empty `--store` or `--brokers`. |
+| A lane's offsets were given out again, and `verify` passed. | That lane's last objects were missing, or all of them, as after a partial restore. | Put them back. A lane that moves now puts an object under `milestones/` each second, by which that is noticed. It counts against the node's budget of puts. |
+| A backup's good segment was overwritten by a seal. | The store had lost that segment, and a node tried to take the lane. | Use a copy from before the loss. A takeover can now take one more round trip. |
+| A restored cluster served half of a transaction, and `verify` passed. | The bucket was copied while nodes ran. | Copy only a stopped cluster. [Nearly all](../docs/known-issues.md#live-copy) such copies are now refused. A cluster with transactions takes about four more round trips to start from nothing. |
+| A producer got the id of another, and failed. | The cluster was restored from a copy, and the other had started since that was made. | Nothing. Producer ids now follow the clock, and have 14 digits. |
+| A command with `--store` wrote over a change to the catalog. | The store had lost the last object under `catalog/`. | Check the topics, users and ACLs. Such commands now read the lanes first, and refuse. |
+| `driftlog produce` called a stored line not stored, so that resuming stored it twice. | An ack was lost, and the user lost the right to write before the retry. | Such a line is now listed as in doubt. |
+| Idempotent Java and librdkafka producers stored events twice, and out of order. | One event reached its delivery timeout, and the client sent others again in a new epoch. | Look for duplicates around such timeouts. The copies now fail with UNKNOWN_SERVER_ERROR, so such a producer reports 8 to 20% more failures. One that repeats events, timestamps and all, can have new batches refused for a few epochs after any failure. Treat that error as a timeout: the event [may be stored](../docs/guarantees.md#after-a-producer-gives-up). |
+| An idle producer's retry was stored again. | The store had lost an object under `producers/`, and the original had been deleted. | Nothing. Such a producer now gets timeouts until it is restarted. |
+| librdkafka was told that a partition was empty, so Quix Streams skipped its recovery and lost its state. | A node refused the first of the two requests of `get_watermark_offsets`, in a restart or a fault. | Check the state of applications that started then. The call now fails. |
+| A seek by time gave too early an offset, and compaction kept deleted values. | A node with more `--memory` had taken a very large compressed batch. | Nothing. Such a batch is now read, [or the seek fails](../docs/known-issues.md#batch-of-a-larger-node). |
+| franz-go 1.19 or 1.20 reported commits, and none of their events were committed. | Its `MaxVersions` was below Kafka 4.0. | Check the output of such producers. From 1.19.2 on, a cap of 3.8 or lower now uses the older protocol. |
+| Two clusters were one. | Their `--store` differed only after a `#` or `?`. | Their data is under the part before it. |
+| An abort succeeded for a transaction that had committed, so an application could send its events twice. | Without KIP-890, a commit's answer was lost and the coordinator changed. | Check for duplicates where an application aborted after a failed commit. **Each AddPartitionsToTxn and AddOffsetsToTxn now takes one write to the store.** With librdkafka, [call `flush` before you abort](../docs/known-issues.md#abort-after-a-lost-add). |
+| A librdkafka consumer's group skipped events. | It was closed while it was behind on a transactional topic. | Check such groups' output. A consumer with a group now gets a partition's last marker [only after it has committed](bugs/close-skips.md#the-cost). **If it waits for PARTITION_EOF or `position()`, [have it commit first](../docs/known-issues.md#end-behind-a-commit).** [Some cases](../docs/known-issues.md#close-skips) are left. |
+| A group that had read all of a transactional partition was reset, and skipped newer events. | Its commit stood at the last marker, and that was deleted. | Check such groups' output. Retention and DeleteRecords now read a little of a transactional partition before they trim it. |
+| kafka-go delivered markers as events, and aborted events under `ReadCommitted`. | It read a transactional topic. | Check its output. Its group's lag now stays at 1 behind a last marker. |
+| A transaction committed without one of its batches. | The batch was refused for good, as for its size, and aiokafka, franz-go or KafkaJS committed all the same. | Look for failed sends in such applications' logs. **That commit now fails, so abort after a failed send.** The refusal takes one write to the store, and during the upgrade it waits until the coordinator is a new node. |
+| kafka-python committed a transaction without its events for one topic. | Their batches expired undelivered. | Look for failed sends in its logs. That commit now fails with INVALID_TXN_STATE. [Other cases](../docs/known-issues.md#kafka-python-commits-without) are left. |
+| kafka-python reported a commit, and none of the transaction's events were committed. | The transaction had timed out, or had a gap in its sequences, and sent another event. | Look for "Bumping producer epoch" in transactional producers' logs. Such a producer now gets a fatal error: make a new one. |
+| A group skipped events, since kafka-python committed the offsets of an aborted transaction. | The group had refused them, as in a rebalance. | Check the output of such applications. [One case](../docs/known-issues.md#kafka-python-keeps-offsets) is left. |
+| aiokafka committed the events of a transaction that it had aborted. | An ACL had denied that transaction its group. | Check the output of producers that logged that denial. Their next commit now fails with INVALID_TXN_STATE. |
+| KafkaJS delivered aborted events under `read_committed`. | One of them had a key of four zero bytes, such as the integer 0. | Check what such consumers have processed. |
+| A Sarama group skipped the new events of a transactional topic. | All that it had read had expired or been deleted. | Set `Offsets.Initial` to `OffsetOldest`, for [what is left](../docs/known-issues.md#commit-at-a-deleted-marker). Sarama may now be told of an earliest offset that is a few markers before the start. |
+| A producer committed the unfinished transaction of its replacement. | It was left running through a restore. | Nothing. A transactional producer that starts after a change of coordinator now gets a new producer id. |
+| Events or offsets were committed with the next transaction. | Without KIP-890, a client gave up on a request and committed all the same. | A transaction must now add what it writes to, as on Kafka. [One case](../docs/known-issues.md#late-after-a-commit) is left. |
+| Idempotent KafkaJS stored events with no key twice. | A node failed, or the store was slow, before their ack. | Give events a key or a partition, since [some cases remain](../docs/known-issues.md#kafkajs-unkeyed-duplicates). Such a send now takes more retries, and may fail. |
+| franz-go before 1.20.7 could store events twice after a slow store. | It had a `client.id` of its own, and its node died within a second of meeting it and came back. | Use a newer release, since [some cases remain](../docs/known-issues.md#unrecognised-franz-go). Its first connection to each node now waits for a put, 1.5 s at most. |
+| KafkaJS stored overlapping sends out of order. | They were in the transaction after an abort. | Nothing. Its one leader now coordinates its transactions, which costs a hop. |
+
+## Fixes that concerned data, before 5b3c11be
+
+| in 7108f58, and in 0.1 if it had the feature | when |
+|---|---|
+| Two acknowledged events got one offset, and one was lost. | The store's put-if-absent was not atomic, as in SeaweedFS 4.09. |
+| The store deleted the log. | A lifecycle rule covered it. `driftlog doctor` now fails on such a rule. |
+| An idempotent retry was stored twice, and could bring a deleted key back. | Reads under `producers/` failed, after compaction or retention had removed the original. |
+| An exactly-once application processed input twice. | A node failed just after a commit, and the client did not use `require_stable`, as with aiokafka. |
+| A reader got deleted events, or one producer's transactions out of order. | A node was new, had served no readers lately or woke from a pause, a partition moved, or transactions followed closely. The stored data was right. |
+| `produce` dropped lines before the one that it blamed. | It failed on a line. Check the topic for those lines. |
+| `topic trim` emptied a topic, or `group seek` skipped all its events. | The time given was in the future. |
+| `acl remove` removed all of a user's ACLs. | It was given an empty `--topic`. |
+| A byte order mark became part of a key, a value or a password. | A command's input began with one. Set such a password again. |
+
+| only in 0.1 | when |
+|---|---|
+| An acknowledged event was never stored. | franz-go or KafkaJS gave up on an event and went on; a producer began its sequences again in one epoch; a leader changed during a `send` of KafkaJS; or a proxy answered 200 in the store's place. |
+| Acknowledged events could not be read. | A backlog made a segment of over 1 GiB. Those of up to 2 GiB can now be read. |
+| Later events, a later commit or a recreated topic were deleted. | A deletion or a short `retention.ms` took effect late, as after a pause. |
+| Events and commits expired early. | The store's `Date` was wrong. |
+| Offsets were given out again, and old events deleted. | The store had lost a lane's checkpoints or last segments. |
+| An acknowledged commit was lost, or went back. | Its topic had just been recreated, or librdkafka rebalanced on a slow store. |
+| Events were stored twice, or out of order. | An idle producer retried, or nodes stopped or joined under KafkaJS or a producer without idempotence. |
+| Someone got in who should not have. | A password had been replaced, two certificates had like subjects, or one node lacked the security flags. |
+
+## Fixes of access
+
+- `/metrics` showed the names and lag of topics and groups that an ACL denies its reader.
+- `driftlog security set` also replaced the super users if `DRIFTLOG_SUPER_USERS` was set, as in a node's environment. Beside another flag, it now refuses that, and any other variable that would let someone in.
+- A deleted user could log in at a node that had lost the store and its peers. Such a node now takes no logins, so give clients more than one bootstrap address. Nor does one whose peers die or restart during an outage, and aiokafka and KafkaJS exit if they start then.
+- A connection stayed open after its CA was taken out of `--tls-client-ca`, or its intermediate expired. It is now closed.
+- A stranger could tell users whom Kafka's tools had made from unknown ones, by their salts.
+- A denial held nobody if the parts that `+` joins were in another order than the certificate's. Such denials now hold.
+- A denial was taken, and held nobody, if its subject began with `subject=`, had quotes, or had a keyword such as `jurisdictionC`. The first two are now refused, and the last holds. **Check your denials with `driftlog acl list`.**
+  A user whose name has `=` must now exist before it is denied anything.
+- `driftlog user set` could replace a password and not print it, most often one's own. It now prints the password whenever that may have been set.
+- A certificate file that was cut short or garbled after its first certificate was used. It is now ignored at a renewal, and refused at a start. **Remove any broken block from such files before you upgrade.**
+- Every user of the machine could read a `file://` bucket, and the directories of `store --dir` and `dev`. Only their owner now can, so run nodes, commands and backups as that user or as root.
+- Wrong passwords that came together, by PLAIN or HTTP, were all checked. The limit on guesses now counts those under way.
 
 ## Wrong answers that left stored data whole
 

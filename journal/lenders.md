@@ -124,7 +124,7 @@ Those gets are no part of the bound on bodies, so the test now bounds the median
 
 ## The scenario
 
-The first rig was a script, and a patch that divided fourteen of the node's sizes by twenty. `kestrel-small`, `kestrel-starved` and `kestrel-narrow` in test/scale [need no patch](../docs/benchmarks.md#a-small-kestrel).
+The first rig was a script, and a patch that divided fourteen of the node's sizes by twenty. `kestrel-small`, `kestrel-starved` and `kestrel-narrow` in test/scale [need no patch](../test/scale/README.md#a-small-kestrel).
 Nodes are given `--link-rate`, and the sizes that stand for a time on the network follow it: packs and their pace, the first cut, the least window, the budgets for feeds and copies, and a lane's load.
 We did not take those from `--lane-load`, since many tests set that to almost nothing only to get more lanes. Nor does a node measure them: it sees its link's rate only by filling it.
 

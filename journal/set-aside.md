@@ -3,7 +3,7 @@
 After 5b3c11be came three submissions of features and speed work. CI refused each, for other tests that failed by chance. We then turned to correctness alone, and kept only their fixes.
 
 **Commit 7c342519 has that whole tree, and c8f59703 set it aside. It has since been brought back,** and this entry is the account that was kept meanwhile. Only the tree was recovered, so the commits that these entries name, such as 43e70ee83 and f73ea2f23, do not exist here.
-Its entries are back among the others. They call that tree release 0.2, which was never made.
+Its entries are back among the others. They call that tree release 0.2, though 0.2.0 was made later, from another.
 
 ## What it holds
 
