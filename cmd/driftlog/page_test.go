@@ -27,6 +27,8 @@ func TestTheCommandsPageIsCurrent(t *testing.T) {
 		{"ACL", flagsInCommon(t, root, "acl allow", "acl list")},
 		{"Quota", flagsInCommon(t, root, "quota set", "quota remove")},
 	}
+	// A node and an upgrade describe --store in the same words, but it is no flag of security.
+	shared[2].lines = slices.DeleteFunc(shared[2].lines, func(line string) bool { return strings.HasPrefix(line, "- `--store ") })
 	for i := range shared {
 		for _, earlier := range shared[:i] {
 			shared[i].lines = without(shared[i].lines, earlier.lines)
@@ -55,7 +57,7 @@ func describeCommand(text *strings.Builder, command *cobra.Command, shared []sha
 		}
 	}
 	if len(links) > 0 {
-		lines = append(lines, "- "+strings.Join(links, ", ")+"\n")
+		text.WriteString(" " + strings.Join(links, ", ") + ".")
 	}
 	text.WriteString("\n")
 	if len(lines) > 0 {

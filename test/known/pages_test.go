@@ -16,11 +16,14 @@ var titles = map[Harm]string{
 	Service: "Stalls, errors and limits",
 }
 
+// usualFault is said once, above all the bugs that are not Driftlog's own.
+const usualFault = "The client's. An independent run showed it on Apache Kafka 4.4."
+
 func TestTheKnownIssuesPageIsCurrent(t *testing.T) {
 	ours := func(harm Harm) string {
 		return section("\n## "+titles[harm]+"\n", Bug.entry, func(b Bug) bool { return b.Harm == harm && b.Whose == "" })
 	}
-	theirs := section("\n## A client's or a store's own\n\nWe know of nothing more that a node can do about these. Each says how to avoid it, and whether it was shown on Apache Kafka.\n",
+	theirs := section("\n## A client's or a store's own\n\nWe know of nothing more that a node can do about these. Each says how to avoid it.\nUnless it says otherwise, the fault is the client's, and an independent run showed it on Apache Kafka 4.4.\n",
 		Bug.entry, func(b Bug) bool { return b.Whose != "" })
 	generated.Check(t, "docs/known-issues.md", ours(Data)+ours(Access)+ours(Answer)+theirs+ours(Service))
 }
@@ -35,7 +38,9 @@ func TestTheReadmePageIsCurrent(t *testing.T) {
 	text += section("\n**The same harms, by a client's or a store's own fault**\n\n", Bug.line, func(b Bug) bool { return grave(b) && b.Whose != "" })
 	text += "\n<details>\n<summary>The other open bugs: wrong answers, stalls, errors and limits</summary>\n"
 	for _, harm := range []Harm{Answer, Service} {
-		text += section("\n**"+titles[harm]+"**\n\n", func(b Bug) string { return "- " + b.link() + "\n" }, func(b Bug) bool { return b.Harm == harm })
+		anchor := strings.NewReplacer(",", "", " ", "-").Replace(strings.ToLower(titles[harm]))
+		heading := fmt.Sprintf("\n**[%s](docs/known-issues.md#%s):**\n", titles[harm], anchor)
+		text += section(heading, func(b Bug) string { return "`" + b.Name + "`\n" }, func(b Bug) bool { return b.Harm == harm })
 	}
 	generated.Check(t, "README.md", text+"\n</details>")
 }
@@ -67,7 +72,7 @@ func (b Bug) entry() string {
 	if len(b.Door) > 0 {
 		text += " *Direct clients only.*"
 	}
-	if b.Whose != "" {
+	if b.Whose != "" && b.Whose != usualFault {
 		text += "\n\n*Whose fault:* " + b.Whose
 	}
 	return fmt.Sprintf("\n### [%s](../test/known/%s)\n%s\n", b.Name, b.path, text)
