@@ -49,15 +49,16 @@ func appendSegment(t *testing.T, bucket store.Bucket, s format.Segment) {
 }
 
 func TestAClusterThatMergedIsRecoveredAtAVersionThatEarlierBuildsRefuse(t *testing.T) {
+	// The process keeps its encoder, whose channel would belong to the bubble that made it.
+	first, second := batchtest.Of([]byte("paid")), batchtest.Of([]byte("refunded"))
+	first.Place(3, 0)
+	second.Place(4, 0)
+	run := archive.Run{Partition: payments, Batches: batch.Merging{Codec: batch.Zstd, MaxBytes: 1000}.Merge(slices.Concat(first, second))}
 	for name, leave := range map[string]func(*testing.T, store.Bucket){
 		"a segment": func(t *testing.T, bucket store.Bucket) {
 			appendSegment(t, bucket, format.Segment{Placement: format.Placement{CatalogSlots: 3, Version: format.MergedBatches.Since()}})
 		},
 		"only a pack": func(t *testing.T, bucket store.Bucket) {
-			first, second := batchtest.Of([]byte("paid")), batchtest.Of([]byte("refunded"))
-			first.Place(3, 0)
-			second.Place(4, 0)
-			run := archive.Run{Partition: payments, Batches: batch.Merging{Codec: batch.Zstd, MaxBytes: 1000}.Merge(slices.Concat(first, second))}
 			index := archive.Index{Client: store.Dated(clientOf(bucket, ""), time.Now), Cache: archive.NewIndexCache(0)}
 			_, err := archive.NewPacker(index, 0, 1).Pack(t.Context(), new(archive.History), []archive.Run{run}, func(format.Partition) archive.Retention { return archive.Retention{} }, 1<<20)
 			must(t, err)
