@@ -217,7 +217,7 @@ func (d *Driver) now() (now instant) {
 }
 
 // exchange makes one attempt, and learns from it even if its request has been decided meanwhile.
-func (d *Driver) exchange(ctx context.Context, r store.Request, a *attempt) store.Answer {
+func (d *Driver) exchange(ctx context.Context, objects store.Bucket, r store.Request, a *attempt) store.Answer {
 	if r.Op != store.Get && r.Op != store.Delete {
 		d.billed.Add(1)
 	}
@@ -227,7 +227,7 @@ func (d *Driver) exchange(ctx context.Context, r store.Request, a *attempt) stor
 	}
 	var trip remote.Trip
 	asked := time.Now()
-	answer := ask(remote.WithTrip(ctx, &trip), d.objects(), r)
+	answer := ask(remote.WithTrip(ctx, &trip), objects, r)
 	if store.Decisive(answer.Err) {
 		d.moved.Add(store.BodyBytes(r.Body) + int64(len(answer.Data)))
 	}

@@ -39,7 +39,9 @@ var errNoAnswer = errors.New("the store has not answered")
 // A job is one request on its way to a decision. One goroutine runs it, and one more runs
 // each of its attempts.
 type job struct {
-	driver   *Driver
+	driver *Driver
+	// objects is the same for all attempts. A twin of the put of a mark may start after [Driver.UseMark], and must not take that mark.
+	objects  store.Bucket
 	call     store.Call
 	attempts []*attempt // under way, oldest first
 	answers  chan *attempt
@@ -96,6 +98,7 @@ type attempt struct {
 func newJob(d *Driver, r store.Request) *job {
 	return &job{
 		driver:  d,
+		objects: d.objects(),
 		call:    store.Call{Request: r},
 		answers: make(chan *attempt),
 		over:    make(chan struct{}),
@@ -326,7 +329,7 @@ func (f *job) launch(now instant, kind store.Attempt, why reason) *attempt {
 	f.attempts = append(f.attempts, a)
 	go func() {
 		growStack(0)
-		a.answer = f.driver.exchange(remote.WithMotion(withTap(ctx, a.tap), &a.motion), r, a)
+		a.answer = f.driver.exchange(remote.WithMotion(withTap(ctx, a.tap), &a.motion), f.objects, r, a)
 		cancel()
 		if f.winners.note(asked, kind, a.answer) && f.driver.wonTwice != nil {
 			go f.driver.wonTwice(r.Key)

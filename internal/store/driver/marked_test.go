@@ -1,8 +1,12 @@
 package driver
 
 import (
+	"context"
+	"errors"
 	"slices"
+	"sync"
 	"testing"
+	"testing/synctest"
 
 	"driftlog/internal/format"
 	"driftlog/internal/store"
@@ -44,6 +48,33 @@ func listMarked(t *testing.T, bucket store.Bucket, mark format.Mark, prefix, aft
 	d.UseMark(mark, nil)
 	listed := store.Do(t.Context(), d, store.Request{Op: store.List, Key: prefix, After: after, Limit: limit})
 	return listed.Listing()
+}
+
+// interrupted fails its first put-if-absent, after a call of meanwhile.
+type interrupted struct {
+	store.Bucket
+	first     sync.Once
+	meanwhile func()
+}
+
+func (b *interrupted) PutIfAbsent(ctx context.Context, key string, body [][]byte) (err error) {
+	if b.first.Do(func() { b.meanwhile(); err = errors.New("reset") }); err != nil {
+		return err
+	}
+	return b.Bucket.PutIfAbsent(ctx, key, body)
+}
+
+// With the mark, that key is the catalog's first slot, and no node would ever start. A retry stands for a twin that gets a core late.
+func TestNoAttemptToPutTheMarkGoesToAMarkedKey(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		object, bucket := format.EncodeMark(format.NewNonce()), &interrupted{Bucket: NewMemory()}
+		d := NewDriver(bucket, DriverOptions{})
+		bucket.meanwhile = func() { d.UseMark(format.MarkIn(object), nil) }
+		store.Do(t.Context(), d, store.Request{Op: store.Claim, Class: store.Flush, Key: format.MarkKey, Body: [][]byte{object}})
+		if stored, err := bucket.List(t.Context(), "", "", store.MaxListKeys); err != nil || len(stored) != 1 || stored[0].Key != format.MarkKey {
+			t.Errorf("the bucket has %v (%v)", stored, err)
+		}
+	})
 }
 
 func TestAMessageNamesObjectsAsTheyAreStored(t *testing.T) {
