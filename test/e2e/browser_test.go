@@ -4,7 +4,9 @@ package e2e
 
 import (
 	"context"
+	"crypto/rand"
 	"fmt"
+	"net"
 	"os"
 	"path/filepath"
 	"testing"
@@ -13,6 +15,7 @@ import (
 	"github.com/chromedp/chromedp"
 	"github.com/twmb/franz-go/pkg/kgo"
 
+	"driftlog/internal/tools/demo"
 	"driftlog/internal/tools/localstore"
 )
 
@@ -52,6 +55,15 @@ func (b tab) click(selector string) {
 	b.comesTo(fmt.Sprintf(`$(%q) && !$(%[1]q).click()`, selector))
 }
 
+// text is that of the first element that matches, once there is one.
+func (b tab) text(selector string) string {
+	b.t.Helper()
+	b.comesTo(fmt.Sprintf(`window.found = text(%q).trim()`, selector))
+	found, err := chromedp.Run(b.ctx, chromedp.Evaluate[string]("window.found"))
+	must(b.t, err)
+	return found
+}
+
 // fillIn types into one of the fields of the form.
 func (b tab) fillIn(field, value string) {
 	b.t.Helper()
@@ -78,12 +90,32 @@ func TestTheDemoSurvivesItsButtonsInABrowser(t *testing.T) {
 	page.click(".node:has(.owned) .controls :nth-child(2)") // freeze
 	page.comesTo(`/owner lost/.test(text("#takeovers")) && /out of reach/.test(text("#nodes")) && /every lane has an owner/.test(text("#health"))`)
 	page.screenshot("frozen")
-	page.comesTo(`text("#health") == "3 nodes · 1 lane · healthy" && /Forwards/.test(text("#nodes")) && ` + wholeCrew)
+	page.comesTo(`text("#health") == "3 nodes · 1 lane · healthy" && ` + wholeCrew)
+	// The door may have led the demo's one producer to the owner, and then nothing is forwarded.
+	stop := keepAppendingAt(ctx, t, page.text(".node:has(.member) .row span.note"))
+	page.comesTo(`text("#health") == "3 nodes · 1 lane · healthy" && /Forwards/.test(text(".node:has(.member)")) && ` + wholeCrew)
 	page.screenshot("healthy")
+	stop()
 
 	page.click(".node:has(.member) .controls :nth-child(1)") // kill
 	d.readUntil("Starting it again")
 	page.comesToCheckMore()
+}
+
+// keepAppendingAt sends events to one node, whichever Metadata names. The demo does not count them.
+func keepAppendingAt(ctx context.Context, t *testing.T, address string) (stop func()) {
+	ctx, stop = context.WithCancel(ctx)
+	client := connect(t, []string{address}, kgo.Dialer(func(ctx context.Context, network, _ string) (net.Conn, error) {
+		return new(net.Dialer).DialContext(ctx, network, address)
+	}))
+	noise := make([]byte, 4096) // which does not compress
+	rand.Read(noise)
+	go func() {
+		for ctx.Err() == nil {
+			client.ProduceSync(ctx, &kgo.Record{Topic: demo.Topic, Value: noise})
+		}
+	}()
+	return stop
 }
 
 // comesToCheckMore waits until the demo has checked payments that are yet to be sent, and has lost none.
@@ -98,7 +130,7 @@ func TestALaneIsSeenToBeHandedBackInABrowser(t *testing.T) {
 	d := startDev(ctx, t, t.TempDir(), "--demo", "--nodes=3", "--latency", localstore.DefaultLatency.String(), "--", aLaneEach.Flags[0])
 	defer d.interrupt()
 	page := openTab(ctx, t, d.printed(`Watch at (\S+)`)[0])
-	page.comesTo(`text("#health") == "3 nodes · 3 lanes · healthy"`)
+	page.comesTo(`text("#health") == "3 nodes · 3 lanes · healthy" && $(".node:last-child .owned")`)
 	page.click(".node:last-child .controls :nth-child(2)") // freeze
 	page.comesTo(`/owner lost/.test(text("#takeovers")) && /out of reach/.test(text("#nodes")) && /every lane has an owner/.test(text("#health"))`)
 	page.comesTo(`text("#health") == "3 nodes · 3 lanes · healthy" && /handed over/.test(text("#takeovers"))`)
