@@ -249,3 +249,53 @@ Written before machines were borrowed again. The collapse had two causes, a stor
 
 1. With twice the stores and the same build, does the full size keep its times for the whole ten minutes? No run has lasted that long, or has compared acks with reads in three zones.
 2. If a mend of the feedback is ready, does it change that?
+
+The rest was written after the runs.
+
+## The full size for ten minutes, with twice the stores
+
+This was the build that had collapsed, with the same command, `DURATION=600` and 20 store machines. Hosts took 5% of the median store and 17% of the worst.
+
+**It carried the load through 322 faults, and did not keep its times.** No append failed. 414 million acks were compared with 4,968 million reads, and none was lost, repeated or out of order.
+One live group was 16,000 events short on the hottest partition when the 40 s for draining ran out. Three readers' machines had been two to three minutes behind, and were still receiving then. No partition moved under failures, and lanes stayed at 18 or 19.
+
+| | limit | the quiet 45 s | under failures |
+|---|--:|--:|--:|
+| an ack, typical / slowest 1%, ms | 94 / 153 | 173 / 369 | 197 / 3,484 |
+| of that, from a member's reading it to its answer | 92 / 151 | | 164 / 1,612 |
+| of that, the flush's put | 90 / 149 | | 102 / 222 |
+| each member's slowest 1%: half / 90% / last | 151 | | 1,405 / 2,711 / 3,533 |
+| from a kill until the lane is taken (21 times): half / 90% / last | 290 | | 591 / 766 / 2,361 |
+| from a freeze (23) | 290 | | 895 / 1,578 / 2,091 |
+| from a cut (22) | 290 | | 945 / 1,201 / 2,149 |
+| from a stop (16) | 290 | | 239 / 330 / 4,706, with a cold heir |
+
+93.65% of acks came within 1 s and 97.3% within 2 s, and the longest took 39 s. Live groups' p99 was 70 s. Twelve of 29,998 sampled events took over 2 s to be readable. Requests cost $17,800 a month, and 0.34 bytes crossed zones for each that was appended.
+
+| under failures, % of a machine's time: half / 90% / last | nodes | producers | readers | stores |
+|---|--:|--:|--:|--:|
+| computing, in programs | 21 / 23 / 26 | 21 / 22 / 24 | 20 / 23 / 33 | 4 / 5 / 5 |
+| in the kernel, mostly sending | 34 / 38 / 39 | 46 / 46 / 50 | 27 / 29 / 40 | 15 / 16 / 17 |
+| waiting for a disk | 0 | 0 | 0 | 0 |
+| taken by the host | 3 / 8 / 30 | 4 / 7 / 10 | 3 / 7 / 15 | 5 / 8 / 17 |
+| idle | 40 / 49 / 70 | 29 / 31 / 33 | 49 / 55 / 59 | 76 / 79 / 83 |
+
+### Why the last were last: more work
+
+The median second's p99 was over 2 s, with or without a takeover in it. We took ten late moments, and looked at the five nodes whose acks had waited longest in sum.
+
+| over 5 s | the median member | most of those five |
+|---|--:|--:|
+| appends a second | 8,700 to 9,900 | 11,000 to 17,400 |
+| its machine's idle time | 31 to 36% | 3 to 25% |
+| new connections a second, each with a TLS handshake | 15 to 40 | up to 960 |
+
+**A crew is too small to lose a member.** About 66 nodes serve 19 lanes, so a crew has three or four, and a door gives a failed member's clients to the other two or three. That is a third to a half more for each, with a handshake for each client, on machines that had a third to spare.
+Meanwhile the other crews keep their slack. The rest of those five were members of lanes that had just changed owners, or machines whose hosts took a third.
+
+Readers that fell behind at such a member then needed packs, and catching up gives way to live traffic. So a few stayed minutes behind.
+
+What would help, in the order that we would try it:
+
+1. Doors lend a short crew's clients to all other crews, since any node forwards to any owner. A failure would then cost each member a sixtieth more. It needs a link and a replica for each guest, so readers should stay in the crew. It was not built: it changes what every fault run does, and the release was due.
+2. More nodes for each lane, which the next run tries.
