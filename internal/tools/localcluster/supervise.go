@@ -42,5 +42,8 @@ func (p *Process) supervise(ctx context.Context, report func(error)) {
 		case <-time.After(restartPause):
 			startErr = p.Start()
 		}
+		if startErr == nil && p.WaitReady(ctx) != nil && ctx.Err() != nil {
+			p.Kill() // it may be too young to catch SIGTERM, and dying of that would pass for a failure to stop
+		}
 	}
 }
