@@ -2,6 +2,8 @@ package main
 
 import (
 	"runtime/debug"
+	"strings"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -19,6 +21,14 @@ func adviseHugePages(heapBytes int64) {
 	if heapBytes < leastHeapForHugePages {
 		return
 	}
-	_ = unix.Madvise(make([]byte, heapBytes/hugeDivisor), unix.MADV_HUGEPAGE) // a kernel without them is only slower
+	_ = unix.Madvise(untouched(int(heapBytes/hugeDivisor)), unix.MADV_HUGEPAGE) // a kernel without them is only slower
 	debug.FreeOSMemory()
+}
+
+// untouched is make without the zeroing, which Go does to a whole array if any page of it has been used before. That can take seconds.
+func untouched(bytes int) []byte {
+	var room strings.Builder
+	room.Grow(bytes)
+	room.WriteByte(0) // an empty string has no address
+	return unsafe.Slice(unsafe.StringData(room.String()), bytes)
 }

@@ -3,8 +3,11 @@ package main
 import (
 	"fmt"
 	"os"
+	"runtime"
 	"strings"
 	"testing"
+
+	"golang.org/x/sys/unix"
 )
 
 // advisedBytes adds up the process's mappings that are marked for huge pages.
@@ -25,7 +28,7 @@ func advisedBytes(t *testing.T) (bytes int64) {
 }
 
 // This rests on how Go's runtime maps its heap, and so a new release of Go may break it.
-func TestAdviceForHugePagesOutlastsItsArray(t *testing.T) {
+func TestAdviceForHugePagesOutlastsItsArrayAndTouchesNoneOfIt(t *testing.T) {
 	if _, err := os.Stat("/sys/kernel/mm/transparent_hugepage"); err != nil {
 		t.Skip("the kernel has no huge pages")
 	}
@@ -33,7 +36,21 @@ func TestAdviceForHugePagesOutlastsItsArray(t *testing.T) {
 	if adviseHugePages(leastHeapForHugePages - 1); advisedBytes(t) != before {
 		t.Error("a small heap was advised")
 	}
+	runtime.KeepAlive(make([]byte, 16<<20)) // which leaves used pages free where the array will begin
+	runtime.GC()
+	faults := pageFaults(t)
 	if adviseHugePages(leastHeapForHugePages); advisedBytes(t) < leastHeapForHugePages/hugeDivisor {
 		t.Errorf("%d bytes are advised", advisedBytes(t))
 	}
+	if touched := (pageFaults(t) - faults) * int64(os.Getpagesize()); touched > leastHeapForHugePages/hugeDivisor/2 {
+		t.Errorf("%d bytes were touched", touched)
+	}
+}
+
+func pageFaults(t *testing.T) int64 {
+	var usage unix.Rusage
+	if err := unix.Getrusage(unix.RUSAGE_SELF, &usage); err != nil {
+		t.Fatal(err)
+	}
+	return int64(usage.Minflt)
 }
