@@ -78,8 +78,13 @@ func (d *dev) childrenAreGone() error {
 func (d *dev) interrupt() {
 	d.t.Helper()
 	must(d.t, d.Process.Signal(os.Interrupt))
-	d.readUntil("Stopped")
-	must(d.t, d.Wait())
+	said := d.readUntil("Stopped")
+	for d.lines.Scan() {
+		said += d.lines.Text() + "\n"
+	}
+	if err := d.Wait(); err != nil {
+		d.t.Fatalf("dev ended with %v:\n%s", err, said)
+	}
 	must(d.t, d.childrenAreGone())
 }
 
@@ -142,7 +147,8 @@ func TestDevDoesWithoutADoorIfOneOfItsPortsIsTaken(t *testing.T) {
 }
 
 func TestTheDemoLosesNothingWhenANodeIsKilled(t *testing.T) {
-	d := startDev(begin(t), t, t.TempDir(), "--demo")
+	ctx := begin(t)
+	d := startDev(ctx, t, t.TempDir(), "--demo")
 	tally := func() (acknowledged, checked int) {
 		said := d.readUntil(" lost\n")
 		line := strings.ReplaceAll(said[strings.LastIndex(said[:len(said)-1], "\n")+1:], ",", "")
@@ -158,6 +164,9 @@ func TestTheDemoLosesNothingWhenANodeIsKilled(t *testing.T) {
 	after, checked := tally()
 	for checked <= max(before, after) {
 		_, checked = tally()
+	}
+	for _, site := range d.printed(`node-\d+ .* (http://\S+)`) { // so that the killed one is seen to be back
+		eventually(ctx, t, func() error { _, err := get(ctx, site+"/readyz"); return err })
 	}
 	d.interrupt()
 }

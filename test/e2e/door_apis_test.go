@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net"
 	"os/exec"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -63,7 +64,8 @@ func TestListingsThroughADoorHaveEverythingOnceAndNameNoNode(t *testing.T) {
 	said, err := json.Marshal([]any{brokers, configs, described})
 	must(t, err)
 	for _, node := range cluster.Nodes() {
-		if _, port, _ := net.SplitHostPort(node.KafkaAddr); strings.Contains(string(said), ":"+port) {
+		_, port, _ := net.SplitHostPort(node.KafkaAddr)
+		if regexp.MustCompile(":" + port + `\D`).Match(said) { // a door's broker ids begin as the port 10000 does
 			t.Errorf("a door's client was told of %s: %s", node.KafkaAddr, said)
 		}
 	}
