@@ -208,6 +208,7 @@ func (p *produce) submit(c *call, finder *topicFinder) {
 			p.refuseAll(err)
 		}
 	}
+	p.route.Unserved = !p.conn.served.Load()
 	if err := p.conn.route.RouteAppends(&p.route, p.appends); err != nil {
 		p.refuseAll(err)
 	}
@@ -451,9 +452,11 @@ func (p *produce) finish() {
 	p.release()
 }
 
+func wasUnreached(a lane.Append) bool { return a.Unreached }
+
 // release lets the reply go.
 func (p *produce) release() {
-	if p.route.Resets && p.conn.served.Load() {
+	if p.route.Resets && (p.conn.served.Load() || slices.ContainsFunc(p.appends, wasUnreached)) {
 		p.conn.Reset("no way to an owner")
 	} else if !p.storedNothing() {
 		raise(&p.conn.served)

@@ -127,6 +127,8 @@ type ProduceRoute struct {
 	Timeout time.Duration
 	// Endpoints are the brokers that the reply lists beside its hints. An overdue reply may not read them.
 	Endpoints []wire.Broker
+	// Unserved says that its connection has had no ack yet.
+	Unserved bool
 	// Resets says to reset the connection in place of a reply.
 	Resets bool
 	// AwaitedOwner is for [lane.Append.AwaitedOwner].

@@ -107,6 +107,9 @@ type Append struct {
 	// AwaitedOwner is nil unless a refusal would send its client nowhere better. Its node sets it if the batch has to wait for a lane
 	// with no owner, and then holds it for longer. A request's batches share one.
 	AwaitedOwner *atomic.Bool
+	// NewConnection says that a door's client has had no ack on its connection, so a refusal would keep it at this node. A node with no way
+	// to the owner holds such a batch all the same, and sets Unreached. The connection may be reset once that hold is over.
+	NewConnection, Unreached bool
 	// Forwarded says that another node has sent the batch, to the owner in LeaderEpoch. In a later one it is
 	// refused: that node has stopped waiting for it, and may have had later batches stored since.
 	Forwarded   bool

@@ -296,6 +296,30 @@ func TestClientsAreSentAwayOnlyIfOthersReachTheOwner(t *testing.T) {
 	}
 }
 
+// A refusal would keep its client here, and a reset at once would only bring it back.
+func TestANewConnectionsAppendIsHeldAtANodeWithNoWayToTheOwner(t *testing.T) {
+	for _, mended := range []bool{false, true} {
+		r := newRig(t, routes{owner: alice})
+		r.append(idempotent)
+		r.owners[alice].silent = true
+		r.append(idempotent, idempotent)
+		r.sent[1].NewConnection = true
+		r.wait(holdFor - 2*timing.Tick)
+		r.wantTold(lane.ErrNotOwner, errUnanswered, lane.ErrNotOwner)
+		if r.sent[0].Unreached || !r.sent[1].Unreached {
+			t.Errorf("unreached is %v for the refused one, and %v for the held one", r.sent[0].Unreached, r.sent[1].Unreached)
+		}
+		if !mended {
+			r.wait(3 * timing.Tick)
+			r.wantTold(lane.ErrNotOwner, lane.ErrNotOwner, lane.ErrNotOwner)
+			continue
+		}
+		r.owners[alice].silent, r.owners[alice].got = false, nil
+		r.wait(timing.Tick)
+		r.wantAt(alice, 1)
+	}
+}
+
 func TestAPauseOfItsOwnMakesANodeGiveUpNoLink(t *testing.T) {
 	r := newRig(t, routes{owner: alice})
 	r.append(plain)
