@@ -23,6 +23,7 @@ The work between 5d572859 and release 0.2.0 was joined into one commit, so the c
 | [pairs](pairs.md) | While the store has stragglers, a busy lane puts each segment twice at once, and flushes half as often. |
 | [copies-of-puts](copies-of-puts.md) | One measured rule says how many copies of a flush are put, and half as many lanes spend the same bill. |
 | [throttling-store](throttling-store.md) | A store that throttles is sent only what it takes, the oldest slot first, and its refusals are no silence. |
+| [a-store-that-queues](a-store-that-queues.md) | On a store that is slow for owner and member alike, bodies cross zones, and members stop looking for late puts. |
 | [wide-maps](wide-maps.md) | A librdkafka producer that its window holds back knows each node under several broker ids. |
 | [librdkafka-spins](librdkafka-spins.md) | A wide map has one broker id for each six partitions. With fewer at an id the client's thread spins, and 64 of those starved the application. |
 | [held-back](held-back.md) | A producer whose window cannot carry its load is named by a metric, an alert and the console, with one advice. |

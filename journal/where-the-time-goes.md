@@ -215,7 +215,7 @@ And zones had tripled what members read from it, since one in another zone than 
 
 **That it stayed down is the product's fault.** The late group began at 156 s, and five lanes changed hands from 143 to 160 s. Puts then took seconds. Owners found themselves unfit, 94 times in a minute, and handed lanes over.
 Heirs loaded state, checkpoints fell behind, and so more nodes followed each lane from the store. All of that ranks with flushes or just below them, and a store that is slow and sends no 503 makes nothing give way. One lane had no owner for 82 s.
-That chain is read from the logs. We have not repeated it on one machine, and it has no test. The new rules for slow owners may have a part in it, since [a store that is slow with every byte](steady-lanes.md) can trip them.
+That chain is read from the logs. [Repeated in virtual time](a-store-that-queues.md), the collapse needed no hand-over. The new rules for slow owners may have a part in it, since [a store that is slow with every byte](steady-lanes.md) can trip them.
 
 ### The same build at a quarter
 

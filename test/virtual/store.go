@@ -38,6 +38,8 @@ type Request struct {
 	Node *Node
 	Op   store.Op
 	Key  string
+	// Bytes are those of a put, or those that a get would find now.
+	Bytes int
 }
 
 // A Fate is what becomes of a request.
@@ -48,6 +50,8 @@ type Fate struct {
 	// Err is given in place of the answer. The request then has no effect, unless it Lands.
 	Err   error
 	Lands bool
+	// Queue, if set, is waited for first. It reports false if the sender has given up meanwhile, and the request then has no effect.
+	Queue func(context.Context) bool
 }
 
 // A Fault changes the fate of any requests that it likes. Several may be in force at once.
@@ -147,13 +151,16 @@ type bucket struct {
 	date    atomic.Pointer[time.Time]
 }
 
-func attempt[T any](ctx context.Context, b *bucket, op store.Op, key string, apply func() (T, error)) (none T, _ error) {
+func attempt[T any](ctx context.Context, b *bucket, op store.Op, key string, size int, apply func() (T, error)) (none T, _ error) {
 	b.node.awaitThaw()
 	defer b.node.awaitThaw()
 	if ctx.Err() != nil {
 		return none, ctx.Err()
 	}
-	fate := b.store.fateOf(Request{b.node, op, key})
+	fate := b.store.fateOf(Request{b.node, op, key, size})
+	if fate.Queue != nil && !fate.Queue(ctx) {
+		return none, ctx.Err()
+	}
 	if fate.Lost {
 		sleep(ctx, time.Minute)
 		return none, cmp.Or(ctx.Err(), errors.New("the connection to the store timed out"))
@@ -178,32 +185,36 @@ func attempt[T any](ctx context.Context, b *bucket, op store.Op, key string, app
 	return value, err
 }
 
-func (b *bucket) change(ctx context.Context, op store.Op, key string, apply func() error) error {
-	_, err := attempt(ctx, b, op, key, func() (struct{}, error) { return struct{}{}, apply() })
+func (b *bucket) change(ctx context.Context, op store.Op, key string, size int, apply func() error) error {
+	_, err := attempt(ctx, b, op, key, size, func() (struct{}, error) { return struct{}{}, apply() })
 	return err
 }
 
 func (b *bucket) Put(ctx context.Context, key string, body [][]byte) error {
 	sent := [][]byte{bytes.Join(body, nil)}
-	return b.change(ctx, store.Put, key, func() error { return b.objects.Put(ctx, key, sent) })
+	return b.change(ctx, store.Put, key, len(sent[0]), func() error { return b.objects.Put(ctx, key, sent) })
 }
 
 func (b *bucket) PutIfAbsent(ctx context.Context, key string, body [][]byte) error {
 	sent := [][]byte{bytes.Join(body, nil)}
-	return b.change(ctx, store.Claim, key, func() error { return b.objects.PutIfAbsent(ctx, key, sent) })
+	return b.change(ctx, store.Claim, key, len(sent[0]), func() error { return b.objects.PutIfAbsent(ctx, key, sent) })
 }
 
 func (b *bucket) Delete(ctx context.Context, keys []string) error {
 	sent := slices.Clone(keys)
-	return b.change(ctx, store.Delete, cmp.Or(sent...), func() error { return b.objects.Delete(ctx, sent) })
+	return b.change(ctx, store.Delete, cmp.Or(sent...), 0, func() error { return b.objects.Delete(ctx, sent) })
 }
 
 func (b *bucket) Get(ctx context.Context, key string, r store.Range) ([]byte, error) {
-	return attempt(ctx, b, store.Get, key, func() ([]byte, error) { return b.objects.Get(ctx, key, r) })
+	var from, to int64
+	if found, _ := b.objects.List(ctx, key, "", 1); len(found) > 0 && found[0].Key == key { // a list in memory cannot fail
+		from, to = r.Within(found[0].Size)
+	}
+	return attempt(ctx, b, store.Get, key, int(to-from), func() ([]byte, error) { return b.objects.Get(ctx, key, r) })
 }
 
 func (b *bucket) List(ctx context.Context, prefix, after string, limit int) ([]store.Object, error) {
-	return attempt(ctx, b, store.List, prefix, func() ([]store.Object, error) { return b.objects.List(ctx, prefix, after, limit) })
+	return attempt(ctx, b, store.List, prefix, 0, func() ([]store.Object, error) { return b.objects.List(ctx, prefix, after, limit) })
 }
 
 func (b *bucket) Time() time.Time { return *cmp.Or(b.date.Load(), new(time.Time)) }

@@ -32,6 +32,8 @@ type feeding struct {
 	// heard is when anything last came, and asOf what its last echo vouched for.
 	heard, asOf time.Duration
 	queue       queue
+	// storeLatency is this node's at the last echo. storeSlowAt is when the store was last slow for it and for the owner too.
+	storeLatency, storeSlowAt time.Duration
 }
 
 const (
@@ -95,12 +97,18 @@ func (r *Replica) Ask(owner *format.Statement) feed.Ask {
 	a.Sharing = feed.Sharing{Borrows: true, Lends: !late && len(self.Claims) == 0, Zone: self.Zone, Spares: r.feed.queue.spares(now, self.ID)}
 	switch {
 	case late:
-	case far:
+	case far && !r.sparesStore(now):
 		a.MaxBodyBytes = crossZoneBodyBytes
 	default:
 		a.MaxBodyBytes = format.MaxObjectBytes
 	}
 	return a
+}
+
+// sparesStore has bodies fed across zones. Their gets are most of what a cluster asks of its store, and on one that queues they would keep
+// flushes late for good. The relief hides its cause, so it outlasts that. The lock is held. See journal/a-store-that-queues.md.
+func (r *Replica) sparesStore(now time.Duration) bool {
+	return now-r.feed.storeSlowAt < store.LongPatience
 }
 
 var errZombie = errors.New("the lane is in a later epoch than its feed")
@@ -157,6 +165,9 @@ func (r *Replica) hear(now time.Duration, m *feed.Message, storeLatency time.Dur
 		r.had(r.feed.echoed - m.Undecided())
 		r.feed.asOf = r.feed.echoed - max(0, m.Undecided()-storeLatency)
 		r.asOf = max(r.asOf, r.feed.asOf)
+		if r.feed.storeLatency = storeLatency; min(m.Undecided(), storeLatency) >= timing.Brief {
+			r.feed.storeSlowAt = now
+		}
 		if now-r.asOf < lateAge && !r.looks.underWay {
 			r.looks.owedSince = lane.Never
 		}

@@ -16,6 +16,7 @@ import (
 	"driftlog/internal/log/fold"
 	"driftlog/internal/log/lane"
 	"driftlog/internal/serve/feed"
+	"driftlog/internal/store"
 )
 
 const ms = time.Millisecond
@@ -44,6 +45,8 @@ type rig struct {
 	owned  *fold.State
 	memory memory
 	fed    bool
+	// slower is added to the store's usual latency.
+	slower time.Duration
 	// looks have begun, and have not been run.
 	looks []Look
 	// loans have been asked of mates, and woken counts the runs whose readers have been woken.
@@ -72,7 +75,7 @@ func (g rigged) View() *routing.View              { return g.view }
 func (g rigged) SetFed(_ format.LaneID, fed bool) { g.fed = fed }
 func (g rigged) Drive(*Replica) Driver            { return g }
 func (g rigged) Look(look Look)                   { g.looks = append(g.looks, look) }
-func (rigged) StoreLatency() time.Duration        { return 150 * ms }
+func (g rigged) StoreLatency() time.Duration      { return 150*ms + g.slower }
 func (rigged) Changed(format.LaneID)              {}
 func (g rigged) Grew(runs []format.Run)           { g.woken += len(runs) }
 func (rigged) Tend()                              {}
@@ -229,6 +232,52 @@ func TestWhoWantsBodies(t *testing.T) {
 		}
 		if got := s.ping().MaxBodyBytes; got != test.want {
 			t.Errorf("%+v wants %d", test, got)
+		}
+	}
+}
+
+func TestBodiesCrossZonesForAWhileOnlyIfTheStoreIsSlowForOwnerAndMemberAlike(t *testing.T) {
+	for _, test := range []struct {
+		undecided, slower time.Duration
+		want              int
+	}{
+		{time.Second, 0, crossZoneBodyBytes},
+		{100 * ms, time.Second, crossZoneBodyBytes},
+		{time.Second, time.Second, format.MaxObjectBytes},
+	} {
+		s := newScene(t)
+		wanted := func() int {
+			s.read(0, 0)
+			return s.ping().MaxBodyBytes
+		}
+		s.view.Self.Zone, s.undecided, s.slower = "b", test.undecided, test.slower
+		s.ping()
+		for s.undecided, s.slower = 0, 0; s.now < store.LongPatience; s.now += 100 * ms {
+			if got := wanted(); got != test.want {
+				t.Fatalf("%+v wants %d after %v", test, got, s.now)
+			}
+		}
+		if got := wanted(); got != crossZoneBodyBytes {
+			t.Errorf("%+v still wants %d", test, got)
+		}
+	}
+}
+
+func TestOnASlowStoreAReplicaLooksOnlyIfItsOwnerIsSilentOrStuck(t *testing.T) {
+	for _, test := range []struct {
+		undecided, silent time.Duration
+		looks             int
+	}{
+		{3 * time.Second, 0, 0},
+		{3 * time.Second, lateAge, 1},
+		{10 * time.Second, 0, 1},
+	} {
+		s := newScene(t)
+		s.now, s.undecided, s.slower = 11*time.Second, test.undecided, time.Second
+		s.ping()
+		s.now += test.silent
+		if r := s.read(0, 0); r.End >= 0 || !r.Loading || len(s.looks) != test.looks {
+			t.Errorf("with %+v it tells a reader %+v, and looks %v", test, r, s.looks)
 		}
 	}
 }

@@ -62,9 +62,18 @@ func (r *Replica) consider() {
 		if route.Owner != nil {
 			awaited = max(awaited, r.feed.since) // a first image is on its way
 		}
-		lacking := now-awaited >= lateAge || route.Overdue && now-r.looks.beganAt >= lateAge && r.log.LacksRelease()
+		lacking := now-awaited >= r.feedsTime(now) || route.Overdue && now-r.looks.beganAt >= lateAge && r.log.LacksRelease()
 		return r.asksStore() || r.wanted.Load() && lacking && now >= r.looks.retryAt
 	})
+}
+
+// feedsTime is how far behind the feed may be before a look. On a slow store the owner's puts are late all the time, and a look is too slow
+// to make the log current: it only makes them later. So an owner that answers has as long as it takes to count as stuck.
+func (r *Replica) feedsTime(now time.Duration) time.Duration {
+	if latency := r.feed.storeLatency; latency >= timing.Brief && now-r.feed.echoed < lateAge {
+		return store.GiveUp.At(latency)
+	}
+	return lateAge
 }
 
 func (r *Replica) asksStore() bool { return r.looks.asked > max(r.confirmed, r.looks.refused) }
