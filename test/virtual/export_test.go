@@ -30,6 +30,8 @@ type lake struct {
 	t       *testing.T
 	c       *virtual.Cluster
 	objects *driver.Memory
+	// stepBytes are drawn for each exporter unless they are set. The least that can be drawn hold two events.
+	stepBytes int
 
 	mu       sync.Mutex
 	warnings []string
@@ -43,7 +45,7 @@ func (l *lake) export(ctx context.Context, every time.Duration) (exporter.Report
 	return exporter.Run(ctx, exporter.Config{
 		Topic: orders, Client: []kgo.Opt{kgo.SeedBrokers(seeds...), kgo.Dialer(l.c.ClientHost().Dial)},
 		To:    driver.NewDriver(l.c.Store.ForATool(l.objects), driver.DriverOptions{}),
-		Every: every, Workers: 2, StepBytes: 500 + rand.N(5000), Show: func(exporter.Report) {},
+		Every: every, Workers: 2, StepBytes: cmp.Or(l.stepBytes, 500+rand.N(5000)), Show: func(exporter.Report) {},
 		Warn: func(format string, args ...any) {
 			l.mu.Lock()
 			defer l.mu.Unlock()
@@ -207,7 +209,7 @@ func TestAnExportRecordsAGapThoughTheExporterThatFinishesTheStepSawNone(t *testi
 	virtual.Run(t, func(t *testing.T, c *virtual.Cluster) {
 		c.Start(1)
 		c.CreateTopic(orders, 1)
-		l, o := &lake{t: t, c: c, objects: driver.NewMemory()}, operator{t, c.Client()}
+		l, o := &lake{t: t, c: c, objects: driver.NewMemory(), stepBytes: 1 << 20}, operator{t, c.Client()}
 		appendTo(t, o.Client, orders, "0", "1", "2")
 		lose := func(suffix string) (heal func()) {
 			return c.Store.Fault(func(r virtual.Request, fate *virtual.Fate) {
