@@ -102,10 +102,21 @@ type testDoor struct {
 	stop func()
 }
 
-// startDoor takes ports that neither Linux nor package localcluster hands out.
-// Its HTTP port is the one before its own.
+// An opening reads a door's log for the line that says that it has its ports.
+type opening struct{ atomic.Bool }
+
+func (o *opening) Write(line []byte) (int, error) {
+	if strings.Contains(string(line), "the door is open") {
+		o.Store(true)
+	}
+	return len(line), nil
+}
+
+// startDoor takes ports that neither Linux nor package localcluster hands out. Its HTTP port is the one before its own.
+// A fault run may be holding them, so nothing is dialled until they are this door's.
 func startDoor(t *testing.T, config Config) *testDoor {
-	config.Logger = slog.New(slog.NewTextHandler(t.Output(), nil))
+	var open opening
+	config.Logger = slog.New(slog.NewTextHandler(io.MultiWriter(t.Output(), &open), nil))
 	for range 20 {
 		d := &testDoor{T: t, port: 16_400 + rand.IntN(3_300)}
 		config.Listen, config.HTTP = d.address(-1), d.address(-2)
@@ -113,7 +124,7 @@ func startDoor(t *testing.T, config Config) *testDoor {
 		var over atomic.Bool
 		result := make(chan error, 1)
 		go func() { result <- Run(ctx, config); over.Store(true) }()
-		d.await("the door to start", func() bool { return over.Load() || d.get("/healthz") == "alive\n" })
+		d.await("the door to start", func() bool { return over.Load() || open.Load() && d.get("/healthz") == "alive\n" })
 		if over.Load() {
 			cancel()
 			t.Log(<-result)
