@@ -133,7 +133,7 @@ func (l *line) explain() error {
 	case errors.Is(err, kerr.MessageTooLarge):
 		return fmt.Errorf("%w; the limit is the least of the topic's max.message.bytes, --max-message-bytes and %d MiB", err, catalog.MaxBatchBytes>>20)
 	case errors.Is(err, kerr.InvalidRecord) && l.record.Key == nil:
-		return fmt.Errorf("%w\nThe line has no key, which a compacted topic needs: see --key-delimiter", err)
+		return fmt.Errorf("%w\nThe line has no key, which a compacted topic needs: see --key-delimiter. A topic that is being imported refuses every line", err)
 	}
 	return err
 }
