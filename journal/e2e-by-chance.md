@@ -22,7 +22,27 @@ With that and the exit status mended, the demo's test passed 120 times in 120. I
 `TestListingsThroughADoorHaveEverythingOnceAndNameNoNode` looked for a colon and a node's port in JSON that always has `"NodeID":1000000`. A node is given port 10000 about once in a thousand runs.
 We found that by reading the JSON, and never saw it fail. The port must now be followed by something other than a digit.
 
+## A successor that is not always ready
+
+`TestAnOwnerThatNoLongerNamesItselfDoesNotSayThatThereIsNothingMore` wants an owner without the store to serve what it has. That [holds only while some peer is ready](bugs/deleted-events-at-a-replica.md#nodes-that-the-store-does-not-answer).
+Its one peer is its successor, whose puts the test makes hang, and which may therefore call itself storeless until its next heartbeat lands. A fetch in those 60 to 160 ms is rightly refused.
+
+The test now has a third node, with the same fault, which is not yet trying to take the lane. Side by side on busy cores, two nodes failed 6 times in 180 and three never in 144. With cores to spare, two passed 60 times in 60.
+
+## A damaged lane that had committed its deletions
+
+`TestUnusedNamesAreFreeWhileALaneIsDamagedForGood` deleted topics, killed the nodes, damaged a lane's newest checkpoint, and wanted a deleted name to be refused. It failed once in five runs, and in 6 of 10 with pauses of up to 12 s before the kill.
+The product was right in both of the ways that we found:
+
+| | the mend |
+|---|---|
+| The lane had committed the deletions, and new nodes could learn that from a dead node's last heartbeat. | The topics are deleted after the damage. |
+| The lane had an older checkpoint, and was taken from that. | Every checkpoint is damaged. |
+
+We first only removed the heartbeats, and then only moved the deletions. Each passed with short pauses, and always failed with one of 12 s. With both mends in the table, 30 of 30 passed, with pauses of up to 20 s.
+
 ## No faults
 
 - `dev ended without saying "Stopped"` follows any failure that uses up a test's patience, since the end of its context kills `dev`. A test with 8 s of patience printed the same.
 - While other work held the machine's load between 350 and 5,000, two of the crowds' tests got timeouts for answers, and 13 cases on `file://` buckets could not reach their store in time.
+- With some 70 tests at once on eight cores, two takeovers were slow enough for producers to be nudged, and one test had not made its 800 TLS connections in 90 s.

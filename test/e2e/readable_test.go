@@ -169,10 +169,11 @@ func TestANodeServesEveryEventThatItsListOffsetsHasCounted(t *testing.T) {
 	}
 }
 
-// Its last put may have landed, and then the other node's readers have seen more.
+// Its last put may have landed, and then the other nodes' readers have seen more.
+// It serves only while some peer is ready. Its successor, whose puts hang, is not always, so there is a third node.
 func TestAnOwnerThatNoLongerNamesItselfDoesNotSayThatThereIsNothingMore(t *testing.T) {
 	ctx := begin(t)
-	cluster := startCluster(ctx, t, localcluster.Config{Nodes: 2, InMemory: true})
+	cluster := startCluster(ctx, t, localcluster.Config{Nodes: 3, InMemory: true})
 	payments := createTopic(ctx, t, cluster.Brokers(), "payments", 1)
 	payments.produce(ctx, cluster.Brokers(), 1)
 	waitToMeet(ctx, t, cluster)
@@ -180,7 +181,11 @@ func TestAnOwnerThatNoLongerNamesItselfDoesNotSayThatThereIsNothingMore(t *testi
 	reader, metadata := pin(ctx, t, owner, payments.name), kmsg.NewPtrMetadataRequest()
 
 	noClaims := localstore.Faults{Kinds: []localstore.Kind{localstore.Put}, KeyContains: "segments/", Outage: localstore.Hang}
-	must(t, cluster.Admin.SetFaults(ctx, otherThan(owner, cluster).Name, noClaims))
+	for _, node := range cluster.Running() {
+		if node != owner {
+			must(t, cluster.Admin.SetFaults(ctx, node.Name, noClaims))
+		}
+	}
 	must(t, cluster.Admin.SetFaults(ctx, owner.Name, localstore.Faults{Outage: localstore.Hang}))
 	eventually(ctx, t, func() error {
 		answer, err := metadata.RequestWith(ctx, reader)

@@ -98,8 +98,6 @@ func TestUnusedNamesAreFreeWhileALaneIsDamagedForGood(t *testing.T) {
 	client := admin(t, cluster.Brokers())
 	created, err := client.CreateTopics(ctx, 1, 1, nil, names("old-", deletions)...)
 	must(t, errors.Join(err, created.Error()))
-	deleted, err := client.DeleteTopics(ctx, names("old-", deletions)...)
-	must(t, errors.Join(err, deleted.Error()))
 	var checkpoints []store.Object
 	eventually(ctx, t, func() (err error) {
 		if checkpoints, err = bucket.List(ctx, format.CheckpointsPrefix(1), "", 1); len(checkpoints) == 0 {
@@ -109,9 +107,17 @@ func TestUnusedNamesAreFreeWhileALaneIsDamagedForGood(t *testing.T) {
 	})
 
 	cluster.KillNodes()
-	checkpoints, err = bucket.List(ctx, format.CheckpointsPrefix(1), "", 1)
-	must(t, errors.Join(err, bucket.Put(ctx, checkpoints[0].Key, [][]byte{[]byte("rot")})))
+	checkpoints, err = bucket.List(ctx, format.CheckpointsPrefix(1), "", store.MaxListKeys)
+	must(t, err)
+	for _, checkpoint := range checkpoints {
+		must(t, bucket.Put(ctx, checkpoint.Key, [][]byte{[]byte("rot")}))
+	}
 	replaceNodes(ctx, t, cluster, 2)
+	// Only now, since a name is rightly free if the nodes learn that the lane has committed its deletion.
+	deleter := admin(t, cluster.Brokers())
+	deleter.SetTimeoutMillis(int32(patience.Milliseconds()))
+	deleted, err := deleter.DeleteTopics(ctx, names("old-", deletions)...)
+	must(t, errors.Join(err, deleted.Error()))
 	client = admin(t, cluster.Brokers())
 	created, err = client.CreateTopics(ctx, 1, 1, nil, append(names("new-", unused), "old-7")...)
 	must(t, err)
