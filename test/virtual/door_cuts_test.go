@@ -30,7 +30,7 @@ func TestProducersBehindADoorWaitForNoMetadataInACutBetweenNodes(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			virtual.Run(t, func(t *testing.T, c *virtual.Cluster) {
 				nodes := c.Start(5, virtual.WithDoorPort, shapes["one-lane"])
-				c.CreateTopic(orders, 1)
+				c.CreateTopic(orders, 4)
 				time.Sleep(8 * time.Second) // for the members to take their seats, so that the door deals them clients
 				c.StartDoor()
 				var running sync.WaitGroup
