@@ -150,4 +150,4 @@ With an RSA certificate it might pay for Java. We kept ML-KEM, which clients ask
 
 With a door's appends held while the member kept its place, a stock franz-go waited 3.5 to 8.4 s at worst in six runs of `make chaos-doors`, mostly in a cut between nodes. The run fails at 10 s. The one run before it had 2.4 s.
 We guess that the hold's 3 s, a refusal and franz-go's 5 s wait for Metadata came one after another, and did not trace it. Only a unit test had shown a gain, so commit ce2c6ce3 was reverted.
-The next run, without the hold, still had a wait of 5.3 s. So the hold was at most a part of it, and the cause is open.
+The next run, without the hold, still had a wait of 5.3 s. So the hold was at most a part of it, and the cause was [a refusal on the next connection](bugs/refused-after-a-reset.md).

@@ -338,3 +338,4 @@ T transactions, H a hang, S security, M memory, P a promise of time, and C a tes
 | [idle-after-a-flood](idle-after-a-flood.md) | A node left the maps after a flood had ended |
 | [java-rejoins-behind-a-door](java-rejoins-behind-a-door.md) | A Java group rebalanced when its doors were killed |
 | [mark-in-the-first-slot](mark-in-the-first-slot.md) | A new cluster could be left with a catalog that no node reads |
+| [refused-after-a-reset](refused-after-a-reset.md) | Behind a door, a cut between nodes cost franz-go 8 to 16 s |

@@ -7,3 +7,5 @@
 **The fix.** That wait ends 1.8 s after the stop began. In the same trial none of 45 stops then took 1.85 s. The test is `TestAStoppingNodeWaitsForNoReceiptPastItsTimeToExit`.
 
 **The cost.** Such a receipt has been sent, but is not sent again, and may not land. The stop then leaves as few witnesses as one whose store refuses the receipt. Nothing that was acknowledged depends on it.
+
+**Since then** the wait ends at 1.7 s, with the drain, to leave more time for the exit on a busy machine.
