@@ -203,6 +203,7 @@ T transactions, H a hang, S security, M memory, P a promise of time, and C a tes
 | [lookup-refused-in-a-move](lookup-refused-in-a-move.md) | A living node refused ListOffsets while a partition moved |
 | [four-tests-by-chance](four-tests-by-chance.md) | Tests of franz-go, Quix Streams, kcat and an upgrade failed by chance |
 | [console-forwards-by-chance](console-forwards-by-chance.md) | A test of the console expected forwarding that nothing ensured |
+| [clients-by-chance](clients-by-chance.md) | Tests of clients and applications that could fail by chance |
 | [crowd-of-first-commits](crowd-of-first-commits.md) | A test of memory met a refusal that the audit log needs |
 | [expired-early](expired-early.md) | The checker did not count a suspension in an event's age |
 | [dropped-coordinator](dropped-coordinator.md) | Metadata took a living coordinator away from a librdkafka producer |
