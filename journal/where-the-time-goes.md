@@ -299,3 +299,43 @@ What would help, in the order that we would try it:
 
 1. Doors lend a short crew's clients to all other crews, since any node forwards to any owner. A failure would then cost each member a sixtieth more. It needs a link and a replica for each guest, so readers should stay in the crew. It was not built: it changes what every fault run does, and the release was due.
 2. More nodes for each lane, which the next run tries.
+
+## Half as many nodes again, on the same lanes
+
+This was the first candidate for release 0.2, on 144 nodes with `--first-lanes 19`, so that crews had six members. Left alone they would have opened 29 lanes, with crews as small as before.
+Hosts also took less than in the last run: nothing of the median node, against 3%. So the nodes may not be all of the gain.
+
+**Through 484 faults no append failed, every group caught up, and all 414 million acks matched the 4,968 million reads.** No partition moved under failures.
+
+| | limit | the quiet 45 s | under failures |
+|---|--:|--:|--:|
+| an ack, typical / slowest 1%, ms | 94 / 153 | 145 / 201 | 148 / 704 |
+| of that, from a member's reading it to its answer | 92 / 151 | | 136 / 374 |
+| of that, the flush's put | 90 / 149 | | 96 / 191 |
+| each member's slowest 1%: half / 90% / last | 151 | | 306 / 740 / 4,556 |
+| from a kill until the lane is taken (25 times): half / 90% / last | 290 | | 487 / 646 / 995 |
+| from a freeze (27) | 290 | | 707 / 802 / 967 |
+| from a cut (21) | 290 | | 769 / 1,400 / 2,794 |
+| from a stop (22) | 290 | | 196 / 227 / 292 |
+
+99.47% of acks came within 1 s and 99.86% within 2 s, and the longest took 20 s. Live groups' p99 was 0.87 s, and no sampled event took 0.6 s to be readable. Java and librdkafka beside the load had 99.7% within 1 s.
+The late group read 750 MB/s, so it gained at a quarter of the live rate, and was level only as the load ended. Requests cost $17,850 a month, and 0.38 bytes crossed zones for each that was appended.
+
+| under failures, % of a machine's time: half / 90% / last | nodes | producers | readers | stores |
+|---|--:|--:|--:|--:|
+| computing, in programs | 15 / 18 / 21 | 19 / 21 / 24 | 21 / 24 / 29 | 3 / 4 / 4 |
+| in the kernel, mostly sending | 29 / 32 / 34 | 46 / 47 / 50 | 25 / 26 / 29 | 11 / 12 / 12 |
+| waiting for a disk | 0 | 0 | 0 | 0 |
+| taken by the host | 0 / 1 / 31 | 1 / 2 / 8 | 0 / 1 / 12 | 0 / 1 / 7 |
+| idle | 55 / 61 / 81 | 34 / 38 / 43 | 53 / 59 / 65 | 85 / 87 / 87 |
+
+**The last were now last for a fault.** The median second's p99 was 258 ms. Of the acks over a second, 69% came in the 6 s after an owner was frozen or cut off, which is 39% of the time, and 17% more after one was killed or stopped.
+The node with the worst acks was the slow one, which doors sent 94 appends a second. We did not trace the longest ack.
+
+### What stands in the way at the release
+
+The quiet tail is 1.3 times the limit, and under failures the slowest 1% is 4.6 times it.
+
+1. **A frozen or cut owner costs its lane over a second,** with the backlog. The lane is taken after 0.7 to 0.8 s, of which 0.29 are the store's. Each lane meets that once in four minutes, so 99.9% within 1 s needs nearly all of those to end sooner.
+2. **Members need slack that lies idle.** The nodes' processes used 96 cores of 576. Lending a short crew's clients to other crews is the way to fewer nodes.
+3. **The bill.** Nineteen lanes make 1,040 puts and listings a second, and zones most of 4,200 gets. The targets need about twelve lanes, and so owners that carry half as much again.
