@@ -46,7 +46,7 @@ Nothing in `fitness` changed. The median and the 99th percentile of acks over th
 Seed 3 never tipped over, and is the same with both as with neither. At 7 MB/s a lane it took both: in one seed of a first version, the median was 11.2 s before, 8.9 and 7.5 s with either, and 0.13 s with both.
 
 `TestAClusterRecoversOnAStoreThatIsShortOfBandwidth` stalls such a server for 2 s. Before, clients were still 21 to 84 s behind after two minutes, in four seeds of four, and two had a takeover by then.
-Now all of 60 seeds recover, in 23 s at most.
+Now all of 60 seeds recover, in 23 s at most, and so did 57 runs of 57 with no seed under the race detector, in about 30 s at most.
 
 ## Not taken
 
@@ -67,4 +67,6 @@ These are single seeds, or two. The first four are switches in [a patch](patches
   The cure is probably one budget for all of a node's attempts that falls as its answers get later, as it does at a 503.
 - **A server that is five times slower** cannot carry the flushes and packs alone. Acks then fall 25 s behind. They caught up within about 10 s of its recovery.
 - **Witnesses can be lucky.** A node's probes always use one key, so most pass while a third of the keys are slow. That is the likely cause of the few needless takeovers above. We saw none with both changes, and have not shown that there can be none.
-- None of this has been run on real processes.
+- **The changes have a price,** which a second reader pointed out. A store on which a tenth of small reads take 500 ms counts as slow. A member whose owner answers but has been replaced then looks after 4.4 s or more, and not 0.3.
+  And one echo starts a minute of bodies across zones, on an owner's link that may have little room. Neither has been measured.
+- The gain has been measured only in virtual time. The next run at full size had twice the stores and the old code, and did not collapse.
