@@ -46,3 +46,18 @@ We first only removed the heartbeats, and then only moved the deletions. Each pa
 - `dev ended without saying "Stopped"` follows any failure that uses up a test's patience, since the end of its context kills `dev`. A test with 8 s of patience printed the same.
 - While other work held the machine's load between 350 and 5,000, two of the crowds' tests got timeouts for answers, and 13 cases on `file://` buckets could not reach their store in time.
 - With some 70 tests at once on eight cores, two takeovers were slow enough for producers to be nudged, and one test had not made its 800 TLS connections in 90 s.
+
+## How far the hunt went
+
+| tests | runs of each |
+|---|--:|
+| new since commit 5d572859, with no tag | 20, of which four had a store of 5 to 60 ms and the race detector |
+| older, with no tag | 5 or 6 |
+| the crowds and floods, which need most of the processor time | 1 or 2 |
+| on emulators | 11 |
+| on versitygw | 8 |
+| upgrades | 7 |
+| deployments | 1 |
+
+Two of the four causes were in older tests and showed within five runs, on cores that were busier than CI's. So the older tests probably have more.
+`TestVerifyPassesARunningClusterUntilAPackIsLost` has the least room: it took 52 to 75 s of its 90, which we take for the chores' fixed intervals. Its limit is unchanged.
