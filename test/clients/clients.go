@@ -106,10 +106,11 @@ func java(version string) Client {
 	}
 }
 
-// jvm keeps Java small, since many run at once.
+// jvm keeps Java small, since many run at once, and keeps the JVM's own warnings out of the program's output.
+// Two JVMs that start together can cause one, over the files of their performance data.
 func jvm(dir, mainClass string) []string {
 	return []string{
-		"java", "-Xmx512m", "-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1",
+		"java", "-Xmx512m", "-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1", "-XX:-UsePerfData", "-Xlog:disable", "-Xlog:all=warning:stderr",
 		"-Dorg.slf4j.simpleLogger.showDateTime=true", "-classpath", dir + ":" + dir + "/*", mainClass,
 	}
 }
