@@ -1,6 +1,6 @@
 # Tests of clients and applications that could fail by chance
 
-We ran `test-clients`, `test-apps` and `order` on eight cores, at one and a half to three times CI's crowding, and repeated the tests that fail nodes. Two failed. One is mended, and the other is a client's known bug.
+We ran `test-clients`, `test-apps` and `order` on eight cores, at one and a half to three times CI's crowding, and repeated the tests that fail nodes. Two failed, and a third in a rehearsal of CI. Two are mended, and the other is a client's known bug.
 
 ## A Java member that never saw its empty metadata
 
@@ -10,6 +10,15 @@ We ran `test-clients`, `test-apps` and `order` on eight cores, at one and a half
 The test killed the broker just after a heartbeat, which left it about 90 ms. With the kill 60 to 100 ms later, 6 of 40 runs hung, and each of their logs has the heartbeat failing first.
 
 **Change.** The dead broker holds heartbeats and commits for as long as the seed holds its answers. The assertions are the same. None of 60 late kills then hung, nor any of 24 plain runs.
+
+## A JVM's warning among a driver's reports
+
+In a rehearsal, `TestProducersWithoutIdempotenceKeepTheirOrderWhileTheClusterChanges/java-3.9.2` failed because its driver printed "Cannot use file /tmp/hsperfdata_root/21170 because it is locked by another process".
+
+**Cause.** The JVM writes its warnings to standard output, where the driver's reports go. We infer that the lock was that of a JVM which started beside it, and was looking for stale files. Any Java driver or tool could have met this, in the fault runs too.
+With that file locked on purpose, a JVM printed the same line.
+
+**Change.** These JVMs have no such file now, and their warnings go to standard error. With the file locked, the first change left no warning, and the second alone moved it.
 
 ## Java's poll, overtaken (not mended)
 
