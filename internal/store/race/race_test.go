@@ -60,12 +60,13 @@ func overBoth(t *testing.T, name string, handler http.Handler, test func(*testin
 }
 
 // spaced lets requests in one at a time, a little apart, as dials and handshakes do. Puts that are not held then hardly ever overlap.
+// They keep their order, as they would not at a mutex: a get that passes the held puts ends their hold before the store has seen them.
 func spaced(next http.Handler) http.Handler {
-	var turn sync.Mutex
+	turn := make(chan struct{}, 1)
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		turn.Lock()
+		turn <- struct{}{}
 		time.Sleep(3 * time.Millisecond)
-		turn.Unlock()
+		<-turn
 		next.ServeHTTP(w, r)
 	})
 }
