@@ -73,6 +73,7 @@ func patience(from Lender, storeLatency time.Duration) time.Duration {
 func (m *Mates) Borrow(ctx context.Context, load fold.Load, from Lender, storeLatency time.Duration, done func()) {
 	settle := m.tail.Borrow(load)
 	if settle == nil {
+		m.borrowWithoutRoom(ctx, load, from, storeLatency)
 		done()
 		return
 	}
@@ -91,6 +92,20 @@ func (m *Mates) Borrow(ctx context.Context, load fold.Load, from Lender, storeLa
 			m.metrics.unlent.Inc()
 		}
 		end(body)
+	})
+}
+
+// borrowWithoutRoom is for a body that the tail will not load now, since slow gets have all its room for that. A loan needs none, for a line
+// brings one body at a time. Without it the segment may be packed before any reader has asked for it, and they would all have to go to the packs.
+func (m *Mates) borrowWithoutRoom(ctx context.Context, load fold.Load, from Lender, storeLatency time.Duration) {
+	if from.Node == m.view().Self.ID || m.tail.Body(load.Segment) != nil {
+		m.askOwner(ctx, load)
+		return
+	}
+	m.ask(ctx, from.Node, load, patience(from, storeLatency), func(body []byte) {
+		if m.keep(load.Segment, body); body == nil {
+			m.askOwner(ctx, load)
+		}
 	})
 }
 

@@ -125,3 +125,20 @@ func TestABodyThatIsNotLentComesFromTheStoreOrElseFromTheOwner(t *testing.T) {
 		})
 	}
 }
+
+// No reader may ask for it before it is packed, and then none would find it in memory.
+func TestABodyIsBorrowedThoughSlowGetsHaveAllTheRoomForLoads(t *testing.T) {
+	for _, holder := range []format.NodeID{lender, owner} {
+		synctest.Test(t, func(t *testing.T) {
+			from := newMate(t, holder, nil)
+			from.keep(slot(0), []byte(lentBody))
+			m := newMate(t, borrower, map[format.NodeID]func(context.Context, net.Conn){holder: from.Serve})
+			for n := range format.Slot(2) {
+				_ = m.tail.Load(fold.Load{Segment: slot(1 + n), Class: store.Live, Bytes: m.tail.MaxBytes() / 4})
+			}
+			if m.borrow(t, 0); string(m.tail.Body(slot(0))) != lentBody {
+				t.Errorf("node %d has the body, and this one has %q", holder, m.tail.Body(slot(0)))
+			}
+		})
+	}
+}
