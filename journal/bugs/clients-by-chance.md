@@ -45,3 +45,8 @@ No node can prevent it. The driver could seek back, as the manual advises, but t
 | Kafka Streams after the long freeze | 139 s | 180 s | Both instances took 30 to 50 s to close or open a RocksDB store, and twice went on in the same instant. We infer that other work had stalled the disk. |
 | Sarama across a death | 339 s | 478 s | It asks about 512 partitions one by one. |
 | KafkaJS across a death | 164 s | 240 s | [It commits in series.](../failing-by-chance.md#kafkajs-near-its-limit) |
+
+## The applications through doors
+
+`test/apps` ran once with `-door`, which CI does not do, seven clusters at a time on four shared cores. All 17 passed, with no expected failure. No Quix instance ended in the three tests that aim at its assignment.
+Each application had gone on without the frozen coordinator after 2 to 13 s. Of the direct ones in the full run, eight of twelve were still waiting when the freeze ended, at 70 s.
