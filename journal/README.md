@@ -220,7 +220,7 @@ The work between 5d572859 and release 0.2.0 was joined into one commit, so the c
 | [strict-again](strict-again.md) | Each weakened fault test is restored, or pinned on its client. An untested promise or a missed target fails the run. |
 | [suites-under-crews](suites-under-crews.md) | Each fault test with real processes runs on one crew and on a lane a node, and strikes owners and members in turn. |
 | [local-store](local-store.md) | The imitation of S3 keeps bytes outside the heap, so that it is never what a benchmark measures. |
-| [release-figures](release-figures.md) | Every run behind the figures of release 0.2, against two earlier builds and Kafka. |
+| [release-figures](release-figures.md) | Every run behind the figures of release 0.2, against two earlier builds and Kafka, and every target with its figure and the cause of each miss. |
 | earlier-figures | What the manual had before release 0.2: [performance](earlier-figures/performance.md), [scenarios](earlier-figures/scenarios.md), [scaling](earlier-figures/scaling.md), [catching up](earlier-figures/history.md), [known misses](earlier-figures/guarantees.md) and [direct clients](earlier-figures/failover.md). |
 | [against-kafka](against-kafka.md) | Kafka gets the same clients and TLS as we do, and the best of a sweep of its settings. |
 | [keeping-the-bench-out-of-its-figures](keeping-the-bench-out-of-its-figures.md) | The load generator times itself, and says when it was late. |

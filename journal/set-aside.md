@@ -13,7 +13,7 @@ Its entries are back among the others. They call that tree release 0.2, though 0
 | Overload and memory | [one queue](one-queue.md), [the throttle](throttle-by-backlog.md), [wide lanes](wide-lanes.md), [a throttling store](throttling-store.md), [replays](replays-under-a-throttle.md), [after an outage](memory-after-an-outage.md), [cold lanes](one-cold-reader.md) |
 | Speed and size | [the hot path](hot-path.md), [fewer wakings](fewer-wakings.md), [copies of puts](copies-of-puts.md), [sizing](one-sizing-rule.md), [lookouts](lookouts.md), [a review](reviews/copies-and-the-one-queue.md) |
 | Features, some in a format 3 that was never released | [recover](recover.md) and [its review](reviews/recover.md), [import](import.md), [undelete](undelete.md), [quotas](quotas.md), [OAuth](oauth.md), [the audit log](audit.md), [other clouds](clouds.md) |
-| A release 0.2.0, and a shorter manual | [release](release.md), [its figures](release-figures.md), [its changes](changes-in-0.2.md), [its check](reviews/check-of-0.2.md), [figures cut from the manual](earlier-figures) |
+| A release 0.2.0, and a shorter manual | [release](release.md), [its figures](earlier-figures/first-candidate.md), [its changes](changes-in-0.2.md), [its check](reviews/check-of-0.2.md), [figures cut from the manual](earlier-figures) |
 | The rest | Additions to older entries, which are now back in those entries |
 
 ## What it measured
