@@ -80,3 +80,31 @@ clients with timeouts of a second never finish a handshake, and each try costs a
 | A member's link is cut just as a reader is sent to it | Seen once, in `chaos-fresh`, where time decides nothing. The member took over 750 ms to confirm an OffsetForLeaderEpoch, and franz-go asked again a second later: 2.17 s. It was not mended. |
 | Five nodes of six are stopped at once | The last one took a lane cold, in 2 s, and a franz-go group had 0.46 s to spare. It was not mended. |
 | A SyncGroup behind a dead leader | The rest of `long-join`. The check names it only if the coordinator is stopped. |
+
+## Before release 0.2
+
+We ran one target at a time on eight cores, and once all four in a rehearsal of CI. No limit, load, seed or check was changed.
+
+| cause | where | what was done |
+|---|---|---|
+| A producer that a node had reset was refused on its next connection. | `chaos-doors`: waits of 7.6 to 8.2 s, of 10 | [Mended](bugs/refused-after-a-reset.md). Producers' waits in that cut are now 4 s at most. |
+| Readers at an overloaded member fell into the packs. | `chaos`: it failed the rehearsal | [Mended in part](bugs/fallen-into-the-packs.md). |
+| A stopping node waited 1.8 s for its receipt. | `chaos`: the thinnest margin | It [waits 1.7 s](bugs/late-exit.md). No gain was measured: the slowest stops still took 1.79 to 1.85 s. |
+
+| target | runs | failed |
+|---|--:|--:|
+| `chaos-doors`, on a machine that other work had overfilled | 2 | 2 |
+| `chaos-doors`, before the first mend | 4 | 0 |
+| `chaos-doors`, after it | 5 | 0 |
+| `chaos-all-features` | 2 | 0 |
+| `chaos-fresh` | 1 | 0 |
+| `chaos`, both before the second mend | 2 | 1 |
+
+**The two starved runs.** In the first, nodes waited for a core for half of their time, and a group waited 11.3 s. Work in the idle class had taken those cores: with Linux's autogroups it yields only within its own session. CI is one session.
+In the second, the store took over a second for every put for 170 s, while sixteen other clusters ran on the machine. We infer that it waited for the disk.
+
+| still thin, and not mended | |
+|---|---|
+| SIGTERM | Nine stops of 28 used the whole 1.7 s, eight of them where several nodes stopped at once. The exit was seen 0.05 to 0.13 s later. |
+| Memory | One sample had 246 MiB of 256, just as reads of packs worked again. We guess that the readers' whole share came at once. The other runs reached 227 at most. |
+| A reader behind a door, on quiet partitions | Two waited 5.0 and 6.1 s. franz-go left a partition out of a fetch on a new connection, and that fetch waited its full 5 s. Only the connection that had the refusal polls briefly. |

@@ -340,3 +340,4 @@ T transactions, H a hang, S security, M memory, P a promise of time, and C a tes
 | [java-rejoins-behind-a-door](java-rejoins-behind-a-door.md) | A Java group rebalanced when its doors were killed |
 | [mark-in-the-first-slot](mark-in-the-first-slot.md) | A new cluster could be left with a catalog that no node reads |
 | [refused-after-a-reset](refused-after-a-reset.md) | Behind a door, a cut between nodes cost franz-go 8 to 16 s |
+| [fallen-into-the-packs](fallen-into-the-packs.md) | Live readers at an overloaded member were over 2 s late |
