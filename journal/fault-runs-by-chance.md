@@ -105,6 +105,6 @@ In the second, the store took over a second for every put for 170 s, while sixte
 
 | still thin, and not mended | |
 |---|---|
-| SIGTERM | Nine stops of 28 used the whole 1.7 s, eight of them where several nodes stopped at once. The exit was seen 0.05 to 0.13 s later. |
+| SIGTERM | Eight stops of 28 used the whole 1.7 s, seven of them where several nodes stopped at once. The exit was seen 0.05 to 0.13 s later. |
 | Memory | One sample had 246 MiB of 256, just as reads of packs worked again. We guess that the readers' whole share came at once. The other runs reached 227 at most. |
 | A reader behind a door, on quiet partitions | Two waited 5.0 and 6.1 s. franz-go left a partition out of a fetch on a new connection, and that fetch waited its full 5 s. Only the connection that had the refusal polls briefly. |
