@@ -7,6 +7,7 @@ We ran each test alone, again and again, and gave each about the same processor 
 | About 2,500 unit tests | 1,130,000 | The tests of the simulator, the documents and the layers were left out. |
 | Those of packages with sockets or bubbles, under the race detector | 330,000 | No race was reported. |
 | The 195 tests in virtual time, with fresh seeds | 14,400 | The median test had 33 seeds, and 37 had fewer than ten. |
+| 29 of the newer ones that had few, on a later commit | 574 | No failure. |
 | 190 mutants, each against the unit test that should catch it | 8,351 | None got away, in 5 to 200 runs each. |
 | The 25 fuzz tests, for 45 s each | 25 | No failure. `FuzzRestore` reported only three inputs, and we did not find out why. |
 
@@ -27,6 +28,7 @@ The puts were released unseen, and so did not overlap. That store now keeps its 
 
 **This is not closed.** A starved server can also start its handlers out of order. A harness that logged each request, on the same crowded cores, still saw 3 of about 2,400 proofs pass the unsafe store.
 No wait of a client's is certain against such a store, so the comment that said "for certain" now has its condition, and `seldom-unsafe-store` names the case.
+A second reader calls the changed test **looser**, since its store no longer reorders, and no test shows that case now. With the hold taken out of the proof, it still failed 10 times of 10.
 
 ## Timeouts and dates
 
