@@ -60,13 +60,12 @@ func overBoth(t *testing.T, name string, handler http.Handler, test func(*testin
 }
 
 // spaced lets requests in one at a time, a little apart, as dials and handshakes do. Puts that are not held then hardly ever overlap.
-// They keep their order, as they would not at a mutex: a get that passes the held puts ends their hold before the store has seen them.
 func spaced(next http.Handler) http.Handler {
-	turn := make(chan struct{}, 1)
+	var turn sync.Mutex
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		turn <- struct{}{}
+		turn.Lock()
 		time.Sleep(3 * time.Millisecond)
-		<-turn
+		turn.Unlock()
 		next.ServeHTTP(w, r)
 	})
 }
