@@ -19,16 +19,16 @@ We ran each test alone, again and again, and gave each about the same processor 
 | `TestAnExportRecordsAGapThoughTheExporterThatFinishesTheStepSawNone` | 0.3%, by arithmetic | It drew its steps' size, and 15 sizes of 5,000 hold two events. The story needs all three in one step. | Its step is large. 200 seeds passed. |
 | The tests of `internal/door` | 3 starts in 3 runs, beside a silent listener | Found by reading. They draw ports from the range of the fault run's name for its doors, and asked for `/healthz` before they knew that the port was theirs. CI runs the two side by side. | They dial nothing until the door has its ports. |
 | `TestAClusterThatMergedIsRecoveredAtAVersionThatEarlierBuildsRefuse` | only when repeated | A pooled encoder's channel belonged to the first run's bubble. | It merges outside the bubble. |
-| `TestAStoreThatIsNotAtomicIsRefusedEveryTime` | 5 of about 670 cases, with twelve processes on four cores | See below. | In part: 0 of 360. |
+| `TestAStoreThatIsNotAtomicIsRefusedEveryTime` | 5 of about 670 cases, with twelve processes on four cores | See below. | Not mended. |
 
 ## A store that takes requests out of order
 
 A node holds its racing puts until a later get has been answered, and 50 ms more. It infers that the store has then looked at them. The test's store let requests in through a mutex, at which that get could pass 40 waiting puts.
-The puts were released unseen, and so did not overlap. That store now keeps its queue in order.
+The puts were released unseen, and so did not overlap. With that store's queue kept in order, none of 360 cases failed.
 
 **This is not closed.** A starved server can also start its handlers out of order. A harness that logged each request, on the same crowded cores, still saw 3 of about 2,400 proofs pass the unsafe store.
 No wait of a client's is certain against such a store, so the comment that said "for certain" now has its condition, and `seldom-unsafe-store` names the case.
-A second reader calls the changed test **looser**, since its store no longer reorders, and no test shows that case now. With the hold taken out of the proof, it still failed 10 times of 10.
+A second reader called the test with the ordered queue **looser**, since it hid a real gap in the proof. So that change was taken out again, and the test can still fail on starved cores.
 
 ## Timeouts and dates
 

@@ -243,6 +243,8 @@ The other episode lasted from 178 to 192 s, while three to four nodes were down 
 
 The next full run needs twice the stores, and should be ended early if a host takes a third of one.
 
+That chain was partly a wrong guess: [in virtual time](a-store-that-queues.md) the collapse needs no hand-over.
+
 ## The question for the release
 
 Written before machines were borrowed again. The collapse had two causes, a store without slack and a cluster that fed it, and one machine cannot load a store with 96 nodes' reads.
