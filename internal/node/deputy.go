@@ -22,6 +22,7 @@ func (n *Node) assembleTenants() {
 	n.deputy = deputy.NewRouter(deputy.Config{
 		Self:         n.self.ID,
 		Serves:       func() bool { return forward.ViewRoutes{View: n.cluster.View()}.Forwards() },
+		CutOff:       n.isStrandedFrom,
 		Stopping:     n.leavesToOthers,
 		Open:         n.shards.IsOpen,
 		Owner:        func(shard format.Shard) *format.Statement { return n.cluster.View().ShardOwner(shard) },

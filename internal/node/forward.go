@@ -31,12 +31,18 @@ func (n *Node) newForwarder() *forward.Forwarder {
 			return n.cluster.Mesh.Call(ctx, owner, forward.Service)
 		},
 		Stranded: func(stranded bool) {
+			n.stranded.Store(stranded)
 			if n.cluster.Update(func(c *cluster.Core) { c.SetStranded(stranded) }); stranded {
 				n.logger.Warn("cannot pass appends to this crew's owner, so clients are sent elsewhere; check the path to its peer port")
 			}
 		},
 		Sent: func(_ *format.Statement, bytes int) { n.metrics.forwardedBytes.Add(float64(bytes)) },
 	})
+}
+
+func (n *Node) isStrandedFrom(other *format.Statement) bool {
+	owner := forward.ViewRoutes{View: n.cluster.View()}.Seat()
+	return n.stranded.Load() && owner != nil && owner.ID == other.ID
 }
 
 func (n *Node) addAppendCounts(factory promauto.Factory) {

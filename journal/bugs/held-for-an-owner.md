@@ -39,3 +39,18 @@ A lookup that finds no owner waits 0.7 s, and is then given the node that it ask
 `TestAFetchIsNotHeldBehindALookupOfACoordinatorThatHasJustFrozen` shows that, with a store that takes no puts. The histories do not say which node coordinated the group, so there it is inferred.
 
 Ending that wait 0.7 s after the owner is given up would take a few lines. It was not tried: the member would soon have to look again, and may then ask the frozen node, which [costs it its session](../sessions.md).
+
+## At a member that is cut off from its owner
+
+`make chaos` failed on this in a run of all CI, where no excuse covered it, since no lane had changed hands. A franz-go group got events of twelve partitions 2.7 s after their acks.
+The member's link to its owner had been cut 0.7 s before the client asked it for its coordinator. A node names a silent coordinator only after 2.5 s, counted from the question if it had no link open, in case that node is frozen.
+The client gave up after a second. Its OffsetForLeaderEpoch was behind the lookup on that connection, and it asked that again a second later. [One earlier run](../fault-runs-by-chance.md#other-ways-to-fail-with-no-wrong-answer) may have had the same cause.
+
+| option | |
+|---|---|
+| Name a silent coordinator after 0.7 s. | Not tried. Under stalls the view keeps a frozen node about that long, and a client that is sent there loses its session. |
+| **Use what the forwarder has found.** | Chosen. After 1.2 s without an owner that its peers hear, a member already holds itself cut off. It then names that owner, once its own question has gone unanswered for 0.5 s. |
+
+The half second is for a node that wakes from a pause, which is cut off by that rule while its view is stale. In virtual time the lookup took 2.5 s in six seeds of six before, and under 0.75 s in 60 of 60 after.
+
+**What is left.** A lookup in the cut's first 0.2 s is still held for over a second. One at a node outside the owner's crew, or at one with no seat, waits 2.5 s as before. Our first test cut off what we take for such a node, and showed no gain.

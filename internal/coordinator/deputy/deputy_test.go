@@ -96,6 +96,7 @@ func inRig(t *testing.T, test func(*rig)) {
 		}()
 		server := &Server{Tenant: r.tenant, Memory: r.charge, Pauses: ownersPauses, Vouched: (*auth.Guard)(nil).Vouched}
 		r.Router = NewRouter(Config{
+			CutOff: func(*format.Statement) bool { return false },
 			Serves: func() bool { return true }, Open: func(format.Shard) bool { return r.open.Load() },
 			Owner: func(format.Shard) *format.Statement { return r.owner.Load() }, CatalogSlots: r.slots.Load,
 			Tenant: r.tenant, Memory: r.charge,

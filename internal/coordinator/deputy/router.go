@@ -26,6 +26,8 @@ type Config struct {
 	Self format.NodeID
 	// Serves reports whether this node may hold requests, and pass them to others.
 	Serves func() bool
+	// CutOff reports whether this node has already found that it cannot reach another, which its peers hear.
+	CutOff func(*format.Statement) bool
 	// Stopping reports whether it is leaving its work to other nodes. It is asked only about a request that is [Origin.Final].
 	Stopping func() bool
 	// Open reports whether a shard is open on this node.
@@ -159,7 +161,8 @@ func (r *Router) call(node *format.Statement) (awake bool) {
 	if awake = time.Since(l.shownAt) < timing.KeepAlive/2; !awake && l.pingedAt.Before(l.shownAt) {
 		l.ping()
 	}
-	return awake || l.lost()
+	// A node that has just woken finds itself cut off too, until its view has caught up.
+	return awake || l.lost() || time.Since(l.silentSince) > timing.Brief && r.config.CutOff(node)
 }
 
 // Passed counts the requests that have gone to other nodes.
