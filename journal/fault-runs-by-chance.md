@@ -89,6 +89,7 @@ We ran one target at a time on eight cores, and once all four in a rehearsal of 
 |---|---|---|
 | A producer that a node had reset was refused on its next connection. | `chaos-doors`: waits of 7.6 to 8.2 s, of 10 | [Mended](bugs/refused-after-a-reset.md). Producers' waits in that cut are now 4 s at most. |
 | Readers at an overloaded member fell into the packs. | `chaos`: it failed the rehearsal | [Mended in part](bugs/fallen-into-the-packs.md). |
+| A member that was cut off from its owner held a lookup of the coordinator. | `chaos`: it failed the second rehearsal | [Mended in part](bugs/held-for-an-owner.md#at-a-member-that-is-cut-off-from-its-owner). |
 | A stopping node waited 1.8 s for its receipt. | `chaos`: the thinnest margin | It [waits 1.7 s](bugs/late-exit.md). No gain was measured: the slowest stops still took 1.79 to 1.85 s. |
 
 | target | runs | failed |

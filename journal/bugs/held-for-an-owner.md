@@ -53,4 +53,7 @@ The client gave up after a second. Its OffsetForLeaderEpoch was behind the looku
 
 The half second is for a node that wakes from a pause, which is cut off by that rule while its view is stale. In virtual time the lookup took 2.5 s in six seeds of six before, and under 0.75 s in 60 of 60 after.
 
+A second reader saw one new risk. If peers' word that they hear an owner is over a second late, a member takes a frozen owner for one that is cut off, and now names it sooner.
+In the failed run members found themselves cut off seven times, each in an episode of a cut or of slowness.
+
 **What is left.** A lookup in the cut's first 0.2 s is still held for over a second. One at a node outside the owner's crew, or at one with no seat, waits 2.5 s as before. Our first test cut off what we take for such a node, and showed no gain.
