@@ -205,7 +205,7 @@ The work between 5d572859 and release 0.2.0 was joined into one commit, so the c
 | [verifying-a-running-cluster](verifying-a-running-cluster.md) | A missing object is damage only if a state that was read afterwards still leads to it. |
 | [checking-histories](checking-histories.md) | Fault runs are judged by a fold over what clients saw, with a tap on the wire. |
 | [long-fault-runs](long-fault-runs.md) | What hours of faults, and real partitions and power cuts, found and what was done about it. |
-| [release-check](release-check.md) | The promises listed afresh, an hour of faults and a soak: what the checker missed, and what failed. |
+| [release-check](release-check.md) | The promises listed afresh, an hour of faults and a soak: what the checker missed, and what failed. The last section is the check of 0.2.0. |
 | [check-of-promises](check-of-promises.md) | Every independent check of the promises, with its failed and void runs. |
 | [crews-under-faults](crews-under-faults.md) | The fault run tells owners from members, strikes both, and opens and merges lanes with a tide. What it found. |
 | [blind-spots](blind-spots.md) | The fault run has producers that follow their maps and that give up, and times what real groups get. Three promises are expected failures. |

@@ -3,7 +3,7 @@
 Someone who wrote none of the system listed its promises afresh, held the checker to that list, and ran an hour of faults beside an
 hour's soak. **No event was lost, repeated, reordered or altered.** Someone else did it again after the last changes, and that still held.
 But **neither hour kept every promise.** [The second](#the-second-hour) found a malformed Fetch reply, which is fixed, and two rare misses, of which one is now rarer still. That round's final code kept every promise for 27 minutes.
-The latest check is [the one with crews](#with-crews), whose three runs all lost nothing, and all missed some bound of time.
+[The one with crews](#with-crews) had three runs, which all lost nothing, and all missed some bound of time. **The latest check is [of release 0.2.0](#release-020).**
 
 ## What the checker missed
 
@@ -331,3 +331,87 @@ The groups' figures excuse nothing, not even faults of the store, and most late 
 
 Without idempotence, franz-go reported NOT_LEADER_OR_FOLLOWER or LEADER_NOT_AVAILABLE for some events that were stored. A tap on the wire showed that no node had refused them: the client assigns those errors itself.
 It did not check retention, deletion, seeks, TLS, zones, other clients, memory or overload.
+
+## Release 0.2.0
+
+A model that wrote none of the code added nine promises from the manual to [the list](../test/promises.md), and gave each of the 285 a new verdict. The verdicts are model-labelled.
+**No run lost, repeated, reordered or altered an idempotent producer's acknowledged event, and none found a new wrong answer.**
+It found one new bug, which [could leave a new cluster unable to start](bugs/mark-in-the-first-slot.md). The checker mended that itself, and another model read the mend. Groups still read over 2 s late under faults, and some of that has no known cause.
+
+**Most of it ran before the last two mends,** both of which are about late reads. 97c8f9fe is from before the last day's work. dde7db56 and f2cf811a have the same nodes.
+39db0961 adds [a mend of the feed](bugs/fallen-into-the-packs.md), and bf09fd7f [one of lookups](bugs/held-for-an-owner.md#at-a-member-that-is-cut-off-from-its-owner).
+
+### The workloads
+
+These are the eight of a rig that was written apart from the project, with franz-go, Java and librdkafka. The seed, 6504, was fixed beforehand. No workload or limit was changed.
+Each is sized for 16 cores, and there was time only to run three at once on 16, beside other work at a low priority. Those of bf09fd7f had eight cores, for one or two at once. For "merged", a copy of the rig gave its topics `compression.type=zstd`. Of those four, `bad-store` has only random bytes.
+
+A run is void if the rig itself was over 50 ms late at p99. Its promises of safety still count. In brackets are the share of events that live groups got over 2 s after their acks, and the latest. The rig reports those, and does not fail on them.
+
+| workload | f2cf811a, directly | through doors | merged | bf09fd7f, directly | through doors |
+|---|---|---|---|---|---|
+| `bad-store` | passed | passed | passed | not run | not run |
+| `catch-up` | passed | passed |  | not run | not run |
+| `churn` | passed (0.95%, 18 s) | passed | passed (1.1%, 21 s) | **void** (5.4%, 31 s) | **void** on 11 (14%, 14 s) |
+| `freeze` | passed | passed | doors: passed | not run | not run |
+| `no-retries` | passed | passed |  | not run | not run |
+| `outage` | **void** (12%, 8 s); **void** (8.5%, 6 s) | **void** (1.7%, 4 s); passed (1.2%, 3 s) |  | not run | not run |
+| `owners-in-a-row` | passed (1%, 5 s) | passed | doors: passed | not run | passed |
+| `single-faults` | passed | passed |  | not run | not run |
+
+**Directly, `outage` never had a valid run.** Without doors, ack p99 was 15 s in `churn` and 18 s in `freeze`, and 1.6 and 0.3 s through them.
+The first two runs of bf09fd7f ran side by side, and their rigs had two cores between them. Their ack p99 was 51 and 40 s, which we take for starvation. The other workloads were not repeated on that commit.
+
+Two runs of 97c8f9fe through doors were made first, at idle priority on an overfilled machine. Both were void and safe. `bad-store` missed promises 11, 19, 23 and 24, and `catch-up` missed 11, 16, 19 and 23. Two more were stopped half-way.
+
+### The fault runs
+
+These are the project's own, in two rehearsals of CI. This check read their reports, and did not judge their histories again. **None of the eight lost, repeated, reordered or altered an event, or tore a transaction.**
+
+| run | commit | acknowledged | takeovers | events that live groups got over 2 s late | |
+|---|---|--:|--:|---|---|
+| `chaos` | dde7db56 | 1,575,966 | 224 | 0.47%, up to 10.2 s | **It failed:** no open bug explains 20 of those, of up to 2.2 s. [The cause](bugs/fallen-into-the-packs.md) is mended in part. |
+| `chaos-fresh`, merged | dde7db56 | 1,680,605 | 252 | 0.19%, up to 5.5 s | `late-delivery` |
+| `chaos-all-features`, merged | dde7db56 | 242,208 | 71 | 0.013%, up to 3.0 s | `late-delivery` |
+| `chaos-doors` | dde7db56 | 127,752 | 51 | 0.42%, up to 6.5 s | **No open bug explains the worst,** and this run does not fail on that. A member also lost its place (`killed-while-asked`). |
+| `chaos` | 39db0961 | 1,639,601 | 213 | 0.85%, up to 10.1 s | **It failed:** no open bug explains 497 of those, of up to 2.7 s. bf09fd7f mends [the cause](bugs/held-for-an-owner.md#at-a-member-that-is-cut-off-from-its-owner) in part. |
+| `chaos-fresh`, merged | 39db0961 | 1,632,383 | 206 | 0.049%, up to 4.2 s | `late-delivery` |
+| `chaos-all-features`, merged | 39db0961 | 249,795 | 85 | 0.0057%, up to 2.6 s | `late-delivery`. A fault also aborted one transaction (`abort-after-a-lost-add`). |
+| `chaos-doors` | 39db0961 | 130,749 | 45 | 0.23%, up to 5.1 s | **No open bug explains the worst.** |
+
+The two short runs never put "a producer that gave up gets no false ack" to the test. [The authors' twelve runs of that day](fault-runs-by-chance.md#before-release-02) had two failures, both on an overfilled machine. This check read the report of only one, which kept every promise of safety.
+
+### Earlier reviews' trials
+
+All 17 cases about recovery, import, doors, quotas, tokens and stores passed at 97c8f9fe.
+
+Of 287 trials on real processes, controls included, **267 passed, 8 failed and 12 were void.** 137 passed at f2cf811a, and the other 130 only at 97c8f9fe. None was run on a later build.
+
+| trials, without `Test` | result |
+|---|---|
+| ALatePlainBatchIsNotStoredBehindALaterOne: WhateverItsTimestampsAndAcks, OnceItsRouteHasComeBack and WhenAnotherProducerHasTheSameName; ANodeThatWakesStoresNoPlainBatchBehindALaterOne | **Failed:** each reordered 6 to 12 events, all with `acks=0`. That is the open bug `late-batch`. The trial at different addresses, which [failed before](reviews/check-of-0.2.md#the-reproductions), passed. |
+| AProducerWhoseTransactionTimedOutMayAbortAndGoOn | **Failed** for kafka-python and aiokafka. That is the open bug `timed-out-and-fenced`. |
+| AProducerIsSentAwayFromAMemberWhoseAppendsNeverReachTheOwner; AConsumerIsSentAwayFromAMemberThatCannotReadOldEvents; FranzGoFailsNoAppendAtANodeThatIsFullOfConnections | **Failed in set-up,** as before: no map names the node as a member. So no trial bears on promise 89. |
+| LibrdkafkaReadsAllItsPartitionsAfterItsOffsetFetchHasFailed; LibrdkafkaFetchesNoPartitionThatWasRevokedWhileItsListOffsetsWaited; ConsumersThatRetryTheSameOffsetsStopNoOtherReaderOfOldEvents; ConsumersAreSentAwayFromAnOwnerThatCannotReadOldEvents; AProducerThatRunsOutOfEpochsGoesOnAndItsLastCommitCanBeRepeated; AnUpgradeWithNoNodeRunningLeavesASecuredClusterSecured; AConsumerIsNotSteeredForEverToANodeThatNoClientCanReach; one case of four in OffsetsOfLostSegmentsAreNotGivenOutAgain | Void, as before. Their set-ups were not mended. |
+| AMoveIsBriefBesideManyTopicsThatAreKeptForEver, and its control | Void: the lanes did not merge. We guess that they now wait [longer](steady-lanes.md#what-changed) than the trial does. |
+| AnAcknowledgedEventOfAHastyLibrdkafkaIsNotBehindOneThatTimedOut | Void: the event got an error and no ack. The log was in order. |
+| ApacheKafkaLosesLibrdkafkasSessionToTheSameSilentDials | Void: Kafka did not start, on starved cores. |
+
+**Most trials first ran at idle priority on full cores, and 56 of those that passed had a failed or void run there too.** Nearly all of those ended in their set-up, or on a limit of time. None showed a loss or a wrong answer. Two may be more than starvation:
+
+- A node of 256 MiB reached 271 while 2,998 strangers left HTTP requests unfinished. The promise of memory has no condition, so that counts against it, and no open bug names it. It was not traced.
+- aiokafka did not resume within two minutes after all nodes were replaced in silence, which is like `replaced-in-silence`.
+
+### A trial of the new features
+
+Six nodes ran in three zones, with a door and a merged topic. Seven librdkafka producers recorded their acks, and one of them aborted a quarter of its transactions.
+For 75 s nodes were killed, stopped and frozen, and three exporters were killed and frozen. All nodes were then replaced, and the export was finished.
+The Parquet files were compared with the acks, and so were searches by key, header and time, in `consume` and by the console's API. Last came the audit log's records of reads, and `verify`.
+
+**Nothing differed** at bf09fd7f, with 46,978 acks, 17 faults of nodes and 752 files. It also passed at 97c8f9fe, where the starved exporters finished no file during the faults.
+One more run of that build, without merging, never started, and that is how the new bug was found. The trial's own check was not tested with planted errors, and it has no logins.
+
+### Not checked
+
+The brief's full load, a real cloud, clock jumps, and the bounds that only `make failover` and `make scale` time. Doors met faults only in `chaos-doors`. No workload has TLS, transactions or zones.
+The promises from before were not read against today's manual again, but for the guarantees and the new pages. Those marked "own tests" rest on tests that were chosen by their names, and that passed in a rehearsal.

@@ -39,3 +39,27 @@ None of the looser ones is about a loss or a wrong answer. These faults still pa
 | A test of recovery merges outside its bubble | as strict | The same batches. |
 | The browser's test appends at a member | stricter | A member's card must say that it forwards, where any card would do. That the demo's own producer is forwarded was never promised. |
 | A node that is stopped while it waits for credentials exits with 0, and `dev` kills one that it is still starting | right | Both have a new test. A node still dies of a SIGTERM in its first 30 ms. |
+| The array for huge pages is not zeroed | right | Its test gained a limit on page faults, and passed six runs under the race detector. |
+| The demo's test waits for its killed node, and a port is matched whole | as strict | The first is one more demand. The second only stops taking the broker id 1000000 for the port 10000. |
+| A test of export sets its step, and the door's tests dial only their own door | as strict | The assertions are the same. Other tests of export still draw their steps. |
+| `TestAnOwnerThatNoLongerNamesItselfDoesNotSayThatThereIsNothingMore` has three nodes | as strict | The assertions are the same. With two, a node without the store need not serve at all. |
+| `TestUnusedNamesAreFreeWhileALaneIsDamagedForGood` deletes its topics after the damage | as strict, **with less reach** | The assertions are the same, but no node now starts after the deletions. |
+
+Two changes to the product were read for ways to break them. Neither was run by this reader, except in [the release's workloads](../release-check.md#release-020).
+
+**A door's new connection is held at a node with no way to the owner, and then reset.** Only idempotent batches outside transactions are held, so no order is at stake, and the usual 3 s end the hold.
+But a connection that never had an ack can now be reset every 3 s. librdkafka doubles its back-off each time, and behind HAProxy franz-go needs `AlwaysRetryEOF`.
+
+**A replica spares a store that is slow for it and its owner.** When it may say "nothing more" is unchanged, and its feed still brings all that the owner has acknowledged. It has two costs:
+
+- A store counts as slow if a tenth of its small reads take 500 ms, and for six answers after that. A member whose owner answers pings, but has been replaced, then looks in the store after 4.4 s or more, and not 0.3 s.
+- One late echo turns on a minute of bodies across zones, on an owner's link that may be full.
+
+## After the first rehearsal
+
+| change | verdict | why |
+|---|---|---|
+| A JVM's own warnings go to standard error | as strict | Only its flags changed. |
+| The unsafe store of `TestAStoreThatIsNotAtomicIsRefusedEveryTime` keeps its queue in order | **looser, and taken back** | Its reordering had shown a real gap, in which an unsafe store passes the proof. `seldom-unsafe-store` now names that case. So the test can still [fail on a starved machine](../units-by-chance.md#a-store-that-takes-requests-out-of-order). |
+| A member borrows a body that it has no room to load | right, by reading | Only committed slots are asked for, the length is checked, and keeping a body evicts others. It also asks for a body whose get is under way, which then comes twice. |
+| A member that is cut off from its owner soon names it as coordinator | right, **with a new risk** | It only chooses when to answer. But a member also counts as cut off from a frozen owner if its peers' word is 1.2 s late. It then names that owner after 1.2 s and not 2.5, and a stock consumer can lose its session there. That was not tried. |
