@@ -352,15 +352,15 @@ A run is void if the rig itself was over 50 ms late at p99. Its promises of safe
 |---|---|---|---|---|---|
 | `bad-store` | passed | passed | passed | not run | not run |
 | `catch-up` | passed | passed |  | not run | not run |
-| `churn` | passed (0.95%, 18 s) | passed | passed (1.1%, 21 s) | **void** (5.4%, 31 s) | **void** on 11 (14%, 14 s) |
+| `churn` | passed (0.95%, 18 s) | passed | passed (1.1%, 21 s) | **void** (5.4%, 31 s) | **void** on 11 (14%, 14 s); passed |
 | `freeze` | passed | passed | doors: passed | not run | not run |
 | `no-retries` | passed | passed |  | not run | not run |
-| `outage` | **void** (12%, 8 s); **void** (8.5%, 6 s) | **void** (1.7%, 4 s); passed (1.2%, 3 s) |  | not run | not run |
+| `outage` | **void** (12%, 8 s); **void** (8.5%, 6 s) | **void** (1.7%, 4 s); passed (1.2%, 3 s) |  | passed (11%, 4 s) | not run |
 | `owners-in-a-row` | passed (1%, 5 s) | passed | doors: passed | not run | passed |
 | `single-faults` | passed | passed |  | not run | not run |
 
-**Directly, `outage` never had a valid run.** Without doors, ack p99 was 15 s in `churn` and 18 s in `freeze`, and 1.6 and 0.3 s through them.
-The first two runs of bf09fd7f ran side by side, and their rigs had two cores between them. Their ack p99 was 51 and 40 s, which we take for starvation. The other workloads were not repeated on that commit.
+Without doors, ack p99 was 15 s in `churn` and 18 s in `freeze`, and 1.6 and 0.3 s through them.
+The first two runs of bf09fd7f ran side by side, and their rigs had two cores between them. Their ack p99 was 51 and 40 s, which we take for starvation. Alone, `churn` through doors then had 1.8 s. The other workloads were not repeated on that commit.
 
 Two runs of 97c8f9fe through doors were made first, at idle priority on an overfilled machine. Both were void and safe. `bad-store` missed promises 11, 19, 23 and 24, and `catch-up` missed 11, 16, 19 and 23. Two more were stopped half-way.
 
