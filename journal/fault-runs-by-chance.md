@@ -100,6 +100,8 @@ We ran one target at a time on eight cores, and once all four in a rehearsal of 
 | `chaos-all-features` | 2 | 0 |
 | `chaos-fresh` | 1 | 0 |
 | `chaos`, both before the second mend | 2 | 1 |
+| `chaos`, in the second rehearsal | 1 | 1 |
+| `chaos`, after the mend of lookups, with only the suite of clients beside it | 1 | 0 |
 
 **The two starved runs.** In the first, nodes waited for a core for half of their time, and a group waited 11.3 s. Work in the idle class had taken those cores: with Linux's autogroups it yields only within its own session. CI is one session.
 In the second, the store took over a second for every put for 170 s, while sixteen other clusters ran on the machine. We infer that it waited for the disk.
