@@ -167,6 +167,10 @@ SIM_TEST ?= Promises
 sim: ## Simulate SEEDS (10000) clusters and their faults, from SEED on (docs/testing.md)
 	go test ./test/sim -count 1 -v -timeout 3h -seeds $(SEEDS) -first $(SEED)
 
+.PHONY: sim-short
+sim-short: SEEDS = 3000
+sim-short: sim ## The first 3000 of those, which is what CI has cores for
+
 .PHONY: sim-fresh
 sim-fresh: ## The same from a seed drawn at random, which fails only on safety
 	go test ./test/sim -count 1 -v -timeout 3h -seeds $(SEEDS) -safety-only -first $(strip $(shell od -An -N4 -tu4 /dev/urandom))
@@ -289,7 +293,6 @@ test-clouds: ## Run the stores' conformance, every command, and a cluster throug
 .PHONY: ahead
 ahead: ## Fetch and compile what the tests of real time need, and run none of them
 	-go test -exec true -count 1 ./...
-	-go test -exec true -count 1 -race $$(scripts/race-flags) ./...
 	-$(MAKE) --no-print-directory --keep-going emulators $(VERSITYGW) $(FIRST_DRIFTLOG) $(OUTDATED_DRIFTLOG) $(UNVETTED_DRIFTLOG) $(OLD_DRIFTLOG) dist
 	-git grep -l '^func Fuzz' -- '*_test.go' | xargs dirname | sort -u | xargs -I % go test -c -fuzz . -o /dev/null ./%
 
