@@ -216,7 +216,7 @@ func (r *rig) wantSendOrder(acks []Report) {
 	next := map[int32]int64{}
 	for _, ack := range slices.SortedFunc(slices.Values(acks), bySendOrder) {
 		if ack.Offset < next[ack.Partition] {
-			r.Fatalf("%s is at %+v, ahead of an event sent before it", ack.Key, placeOf(ack))
+			r.Fatalf("%s is at %+v, ahead of an event sent before it\n%s", ack.Key, placeOf(ack), r.causesOfRetries())
 		}
 		next[ack.Partition] = ack.Offset + 1
 	}

@@ -131,7 +131,7 @@ func keepOrder(t *testing.T, client Client) {
 	for i, acks := range all {
 		late := r.lateAmong(acks)
 		if unexcused := slices.DeleteFunc(slices.Clone(late), excused); len(unexcused) > 0 {
-			t.Errorf("%d of producer %d's events are stored behind later ones, such as %+v", len(late), i, unexcused[0])
+			t.Errorf("%d of producer %d's events are stored behind later ones, such as %+v\n%s", len(late), i, unexcused[0], r.causesOfRetries())
 		} else if len(late) > 0 {
 			t.Logf("%d of producer %d's events are stored behind later ones, but a node stood still while each was on its way", len(late), i)
 		}
