@@ -101,6 +101,7 @@ T transactions, H a hang, S security, M memory, P a promise of time, and C a tes
 | [c-long-join](c-long-join.md) | franz-go gave up a join that had waited for over a session |
 | [c-race-detector-crashes](c-race-detector-crashes.md) | The race detector crashed in a test that runs in virtual time |
 | [c-rewritten-spill](c-rewritten-spill.md) | Retries timed out because their spill had just been rewritten |
+| [c-sarama-not-connected](c-sarama-not-connected.md) | Old Sarama reordered its first events by itself |
 | [c-sarama-out-of-retries](c-sarama-out-of-retries.md) | One death used up old Sarama's retries |
 | [catalog-on-a-smaller-node](catalog-on-a-smaller-node.md) | A smaller node holds a catalog that it has no room for |
 | [cut-coordinator](cut-coordinator.md) | librdkafka stays with a coordinator that only clients cannot reach |

@@ -61,7 +61,7 @@ func (r *rig) startDriver(role string, settings Settings, start func(Config) (*D
 
 func (r *rig) startProducer(client Client, settings Settings) *recorder {
 	if client.Name == oldSarama {
-		all := Settings{"enable.idempotence": "false"}
+		all := Settings{"enable.idempotence": "false", "connect.first": "true"}
 		maps.Copy(all, settings)
 		settings = all
 	}

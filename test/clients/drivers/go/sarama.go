@@ -26,7 +26,7 @@ func produceWithSarama(j job) error {
 		return err
 	}
 	config.Producer.Transaction.ID = j.settings["transactional.id"]
-	producer, err := sarama.NewAsyncProducer(j.brokers, config)
+	producer, err := newSaramaProducer(j, config)
 	if err != nil {
 		return err
 	}
@@ -64,6 +64,25 @@ func produceWithSarama(j job) error {
 	}
 	undecided.Wait()
 	return nil
+}
+
+// newSaramaProducer begins to dial the topic's leaders before any event is sent, if it is given connect.first=true.
+// Otherwise each partition's goroutine does so, and one may send on a connection that another has yet to dial.
+// Sarama fails that batch itself, and 1.38 sends it again behind the next: see journal/bugs/c-sarama-not-connected.md.
+func newSaramaProducer(j job, config *sarama.Config) (sarama.AsyncProducer, error) {
+	if j.settings["connect.first"] != "true" {
+		return sarama.NewAsyncProducer(j.brokers, config)
+	}
+	client, err := sarama.NewClient(j.brokers, config)
+	if err != nil {
+		return nil, err
+	}
+	// The producer asks the same questions again, so an error here is left for it to meet.
+	partitions, _ := client.WritablePartitions(j.topic)
+	for _, partition := range partitions {
+		_, _ = client.Leader(j.topic, partition)
+	}
+	return sarama.NewAsyncProducerFromClient(client)
 }
 
 func consumeWithSarama(j job) error {
