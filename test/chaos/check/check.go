@@ -32,6 +32,7 @@ type checker struct {
 	seekers           seekers
 	lookups           lookups
 	deliveries        deliveries
+	trail             trail
 	commits           map[commitKey]*proof
 	features          *features
 
@@ -82,6 +83,7 @@ func History(entries iter.Seq2[history.Entry, error]) (*Report, error) {
 
 func (c *checker) take(e history.Entry) {
 	c.report.Duration = e.At
+	c.trail.take(e)
 	switch e.Kind {
 	case history.Sent:
 		c.sent(e)

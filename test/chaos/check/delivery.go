@@ -102,6 +102,7 @@ func (c *checker) checkDelivery(key groupKey, offset int, took span, frozenOut [
 		about.Text = fmt.Sprintf("No known cause explains %v of that.", unexplained.Round(time.Millisecond))
 	}
 	c.withinOr(bug, DeliveredInTime, took, readableBound, about, fmt.Sprintf("getting %s/%d@%d", history.Main, key.partition, offset))
+	c.noteLeadUp(DeliveredInTime, key, took)
 }
 
 // someNodeLeadsToEvents is the probes' condition, met by any node that has been running for a while.

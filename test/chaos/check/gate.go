@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 
 	"driftlog/test/chaos/history"
 	"driftlog/test/known"
@@ -75,6 +76,9 @@ func (r *Report) Err() (err error) {
 	for _, p := range slices.DeleteFunc(r.Broken(), r.Gate.ignores) {
 		if count, example := r.unexpected(p); count > 0 {
 			err = errors.Join(err, fmt.Errorf("%q was broken %d times, first %s", p, count, known.Beside(example, resembles(p, example))))
+			if unexplained := r.Promises[p].Breaches[""]; unexplained != nil && len(unexplained.LeadUp) > 0 {
+				err = fmt.Errorf("%w\n  %s", err, strings.Join(unexplained.LeadUp, "\n  "))
+			}
 		}
 	}
 	untested, unmet := r.shortfall()

@@ -106,6 +106,7 @@ func (c *checker) dropped(e history.Entry) {
 	c.lastDrop[e.Group], c.lookups.complaints[e.Group] = e, append(c.lookups.complaints[e.Group], e)
 	if c.loaded && forgotten(e) && strings.HasPrefix(e.Group, history.SteadyPrefix) {
 		c.broken(NoRebalance, e.At, "the coordinator of group %s has forgotten %s: %s", e.Group, e.Client, e.Text)
+		c.noteLeadUp(NoRebalance, groupKey{e.Group, anyPartition}, span{e.At, e.At})
 	}
 }
 
@@ -126,6 +127,7 @@ func (c *checker) assigned(e history.Entry) {
 	case c.loaded:
 		c.brokenBy(cmp.Or(bug, c.rejoinedAfterRefusals(drop, e), c.rejoinedAfter(drop, e)), NoRebalance, e.At,
 			"group %s rebalanced, and no member came or went. Last complaint, at %.3fs: %s", e.Group, drop.At.Seconds(), cmp.Or(drop.Text, "none"))
+		c.noteLeadUp(NoRebalance, groupKey{e.Group, anyPartition}, span{max(drop.At, e.At-rejoinTime), e.At})
 	}
 	delete(c.lookups.complaints, e.Group)
 }

@@ -88,6 +88,8 @@ type Verdict struct {
 type Breaches struct {
 	Count    int64
 	Examples []string
+	// LeadUp has what came before the first of them, if that was a group's and no bug explains it.
+	LeadUp []string `json:",omitempty"`
 }
 
 // A Report is the judgement of a history.
