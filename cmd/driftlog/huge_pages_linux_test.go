@@ -3,6 +3,7 @@ package main
 import (
 	"fmt"
 	"os"
+	"os/exec"
 	"runtime"
 	"strings"
 	"testing"
@@ -31,6 +32,16 @@ func advisedBytes(t *testing.T) (bytes int64) {
 func TestAdviceForHugePagesOutlastsItsArrayAndTouchesNoneOfIt(t *testing.T) {
 	if _, err := os.Stat("/sys/kernel/mm/transparent_hugepage"); err != nil {
 		t.Skip("the kernel has no huge pages")
+	}
+	// Page faults are counted for the whole process, and a node advises its heap before anything else has used it.
+	const alone = "DRIFTLOG_TEST_ALONE"
+	if os.Getenv(alone) == "" {
+		child := exec.CommandContext(t.Context(), os.Args[0], "-test.run=^"+t.Name()+"$", "-test.v")
+		child.Env = append(os.Environ(), alone+"=1")
+		if output, err := child.CombinedOutput(); err != nil || !strings.Contains(string(output), "--- PASS: "+t.Name()) {
+			t.Fatalf("in a process of its own: %v\n%s", err, output)
+		}
+		return
 	}
 	before := advisedBytes(t)
 	if adviseHugePages(leastHeapForHugePages - 1); advisedBytes(t) != before {
