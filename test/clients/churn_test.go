@@ -91,8 +91,37 @@ func testChurn(t *testing.T, s shape, fault string, able func(Client) bool) {
 				if len(after) != 2 || slices.ContainsFunc(after, func(id string) bool { return !slices.Contains(before, id) }) {
 					t.Errorf("a live member was dropped: the group had %q, and has %q", before, after)
 				}
+				r.wantNothingSkipped(first, second, dead)
+				r.showOvertakenPolls(first, second)
 			})
 		})
+	}
+}
+
+// wantNothingSkipped is for a group that has read each partition from its start.
+func (r *rig) wantNothingSkipped(members ...*recorder) {
+	r.Helper()
+	offsets := map[int32][]int64{}
+	for _, event := range eventsOf(members) {
+		offsets[event.Partition] = append(offsets[event.Partition], event.Offset)
+	}
+	for partition, read := range offsets {
+		slices.Sort(read)
+		if read = slices.Compact(read); read[len(read)-1] != int64(len(read)-1) {
+			r.Errorf("the group has read partition %d up to %d, but only %d of its events", partition, read[len(read)-1], len(read))
+		}
+	}
+}
+
+// showOvertakenPolls is for members that have had to stay, and to read on, through that race of Java's.
+func (r *rig) showOvertakenPolls(members ...*recorder) {
+	r.Helper()
+	for _, member := range members {
+		for _, failure := range member.all(Failure) {
+			if failure.Error == "java.lang.IllegalStateException: "+overtakenPoll {
+				r.shows("java-poll-overtaken", "%s has sought back after %s", member.name, failure.Error)
+			}
+		}
 	}
 }
 

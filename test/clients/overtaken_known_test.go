@@ -9,6 +9,8 @@ import (
 	"testing"
 )
 
+const overtakenPoll = "Cannot set a new position without a valid current position"
+
 func TestJavaSkipsNothingThoughItHearsOfANewLeaderInTheMiddleOfAPoll(t *testing.T) {
 	inEachWay(t, pollThroughARestart)
 }
@@ -40,7 +42,7 @@ func pollThroughARestart(t *testing.T, way shape) {
 	switch err := command.Wait(); {
 	case err != nil:
 		t.Fatalf("%v: %s", err, &log)
-	case strings.HasSuffix(last, " [Cannot set a new position without a valid current position]"):
+	case strings.HasSuffix(last, " ["+overtakenPoll+"]"):
 		r.shows("java-poll-overtaken", "of 16 events it read %s", last)
 	case last != "16 []":
 		t.Errorf("of 16 events it read %s", last)

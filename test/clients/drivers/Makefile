@@ -6,10 +6,10 @@ OUT ?= $(abspath ../../../.cache/clients)
 # Maven's local repository is not safe to fill from several processes.
 MVN = flock $(OUT)/maven.lock mvn --batch-mode --quiet --file java/pom.xml dependency:copy-dependencies
 
-$(OUT)/java-%/ready: java/pom.xml java/Driver.java
+$(OUT)/java-%/ready: java/pom.xml java/Driver.java java/Bookmarks.java
 	rm -rf $(@D) && mkdir -p $(@D)
 	$(MVN) -Dkafka.version=$* -DoutputDirectory=$(@D)
-	javac -nowarn -classpath '$(@D)/*' -d $(@D) java/Driver.java
+	javac -nowarn -classpath '$(@D)/*' -d $(@D) java/Driver.java java/Bookmarks.java
 	touch $@
 
 $(OUT)/script-java-%/ready: java/pom.xml java/Script.java

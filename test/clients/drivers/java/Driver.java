@@ -33,6 +33,7 @@ public final class Driver {
     /** It writes only whole lines, and no more at once than a pipe takes whole, so a kill tears none. */
     private static final PrintStream OUTPUT = new PrintStream(new BufferedOutputStream(new FileOutputStream(FileDescriptor.out), 4096));
     private static final Duration POLL = Duration.ofMillis(100);
+    private static final Bookmarks BOOKMARKS = new Bookmarks();
 
     public static void main(String[] args) throws IOException {
         Properties settings = new Properties();
@@ -112,11 +113,18 @@ public final class Driver {
         try {
             for (ConsumerRecord<String, String> event : consumer.poll(POLL)) {
                 write("event", "key", event.key(), "value", event.value(), "partition", event.partition(), "offset", event.offset());
+                BOOKMARKS.handled(event);
             }
             OUTPUT.flush();
         } catch (KafkaException error) {
             report("error", "error", error.toString());
             throw error;
+        } catch (IllegalStateException error) {
+            if (!Bookmarks.wasOvertaken(error)) {
+                throw error;
+            }
+            report("error", "error", error.toString());
+            BOOKMARKS.seekBack(consumer);
         }
     }
 
@@ -126,6 +134,7 @@ public final class Driver {
         }
 
         public void onPartitionsRevoked(Collection<TopicPartition> partitions) {
+            BOOKMARKS.forget(partitions);
             reportPartitions("revoked", partitions);
         }
 
