@@ -45,6 +45,10 @@ func testChurn(t *testing.T, s shape, fault string, able func(Client) bool) {
 		t.Run(protocol, func(t *testing.T) {
 			forEachClient(t, able, func(t *testing.T, client Client) {
 				r := newRig(t, fewPartitions, s)
+				settings := settings
+				if client.isJava() && protocol == "consumer" {
+					settings = consumerProtocol(Settings{"seek.back": "true"})
+				}
 				first, second, dead := r.startConsumer(client, settings), r.startConsumer(client, settings), r.startConsumer(client, settings)
 				r.waitForEqualShares(first, second, dead)
 				r.writeEverywhere()
@@ -92,7 +96,7 @@ func testChurn(t *testing.T, s shape, fault string, able func(Client) bool) {
 					t.Errorf("a live member was dropped: the group had %q, and has %q", before, after)
 				}
 				r.wantNothingSkipped(first, second, dead)
-				r.showOvertakenPolls(first, second)
+				r.showOvertakenPolls(first, second, dead)
 			})
 		})
 	}

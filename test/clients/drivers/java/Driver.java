@@ -81,6 +81,7 @@ public final class Driver {
     }
 
     private static void consume(String topic, Properties settings) {
+        boolean seeksBack = "true".equals(settings.remove("seek.back"));
         settings.putIfAbsent("auto.offset.reset", "earliest");
         settings.put("interceptor.classes", CommitReporter.class.getName());
         Thread inputOpen = new Thread(() -> INPUT.lines().forEach(line -> { }));
@@ -89,7 +90,7 @@ public final class Driver {
         try (var consumer = new KafkaConsumer<>(settings, new StringDeserializer(), new StringDeserializer())) {
             subscribe(consumer, topic);
             while (inputOpen.isAlive()) {
-                poll(consumer);
+                poll(consumer, seeksBack);
             }
         }
     }
@@ -109,7 +110,7 @@ public final class Driver {
         }
     }
 
-    private static void poll(KafkaConsumer<String, String> consumer) {
+    private static void poll(KafkaConsumer<String, String> consumer, boolean seeksBack) {
         try {
             for (ConsumerRecord<String, String> event : consumer.poll(POLL)) {
                 write("event", "key", event.key(), "value", event.value(), "partition", event.partition(), "offset", event.offset());
@@ -120,7 +121,7 @@ public final class Driver {
             report("error", "error", error.toString());
             throw error;
         } catch (IllegalStateException error) {
-            if (!Bookmarks.wasOvertaken(error)) {
+            if (!seeksBack || !Bookmarks.wasOvertaken(error)) {
                 throw error;
             }
             report("error", "error", error.toString());
