@@ -24,7 +24,7 @@ With that file locked on purpose, a JVM printed the same line.
 
 [`java-poll-overtaken`](java-poll-overtaken.md) ended a member in `TestADeadMembersPartitionsAreReadAgainWhileItsCoordinatorKeepsChanging/lanes/consumer`, as a lane was taken over on overfull cores.
 An aimed run, of 18 members through 30 kills each, had no such exception. With all other runs on record that is about one in 800 for each member and failure, and CI has about 22 of those.
-No node can prevent it. The driver could seek back, as the manual advises, but the test would then excuse an exception that fails it now. So it is as it was.
+No node can prevent it. The driver could seek back, as the manual advises, but the test would then excuse an exception that fails it now. So it was left as it was, until it had failed again and [the race had been shown on Kafka](../reviews/tests-changed-for-eight-cores.md).
 
 ## Suspicions that came to nothing
 

@@ -81,3 +81,4 @@
 | [wrong-answers-row-by-row](wrong-answers-row-by-row.md) | Where each reported wrong answer stands, and a second reading of the attempts that failed |
 | [export-and-search](export-and-search.md) | An independent test of export, search and the list of clients |
 | [tests-changed-for-0.2](tests-changed-for-0.2.md) | A second reading of the tests that changed for release 0.2, with planted faults |
+| [tests-changed-for-eight-cores](tests-changed-for-eight-cores.md) | A second reading of the split of CI, and of Java members that seek back, with that race run on Kafka |
