@@ -52,7 +52,7 @@ func testChurn(t *testing.T, s shape, fault string, able func(Client) bool) {
 				first, second, dead := r.startConsumer(client, settings), r.startConsumer(client, settings), r.startConsumer(client, settings)
 				r.waitForEqualShares(first, second, dead)
 				r.writeEverywhere()
-				before := r.memberIDs(protocol)
+				before, epochsBefore := r.memberIDs(protocol), r.leaderEpochs()
 
 				churn := r.newChurn(fault)
 				r.waitFor("the first change of coordinator", func() bool { return churn.turn() > 0 })
@@ -97,6 +97,7 @@ func testChurn(t *testing.T, s shape, fault string, able func(Client) bool) {
 				}
 				r.wantNothingSkipped(first, second, dead)
 				r.showOvertakenPolls(first, second, dead)
+				r.wantFewLeaderEpochs(epochsBefore, churn.changes)
 			})
 		})
 	}
@@ -127,6 +128,37 @@ func (r *rig) showOvertakenPolls(members ...*recorder) {
 			}
 		}
 	}
+}
+
+// wantFewLeaderEpochs is for a node's part in that race: each new leader epoch is another chance of it.
+func (r *rig) wantFewLeaderEpochs(before map[int32]int32, failures int) {
+	r.Helper()
+	const perFailure = 6 // for a silence, a takeover, a hand-back and a move, with some to spare
+	var most int32
+	for partition, epoch := range r.leaderEpochs() {
+		most = max(most, epoch-before[partition])
+	}
+	figure := fmt.Sprintf("a partition has had %d new leader epochs in %d failures", most, failures)
+	if int(most) > perFailure*failures {
+		r.Error(figure)
+	} else {
+		r.Log(figure)
+	}
+}
+
+// leaderEpochs is by partition.
+func (r *rig) leaderEpochs() map[int32]int32 {
+	epochs := map[int32]int32{}
+	r.waitFor("every partition's leader epoch", func() bool {
+		topics, _ := r.admin.ListTopics(r.ctx, r.name)
+		for _, partition := range topics[r.name].Partitions {
+			if partition.Err == nil {
+				epochs[partition.Partition] = partition.LeaderEpoch
+			}
+		}
+		return len(epochs) == r.partitions
+	})
+	return epochs
 }
 
 // firstReadSince is by partition.
