@@ -342,3 +342,4 @@ T transactions, H a hang, S security, M memory, P a promise of time, and C a tes
 | [mark-in-the-first-slot](mark-in-the-first-slot.md) | A new cluster could be left with a catalog that no node reads |
 | [refused-after-a-reset](refused-after-a-reset.md) | Behind a door, a cut between nodes cost franz-go 8 to 16 s |
 | [fallen-into-the-packs](fallen-into-the-packs.md) | Live readers at an overloaded member were over 2 s late |
+| [ready-between-silences](ready-between-silences.md) | A node whose large puts failed was ready between silences (open) |
