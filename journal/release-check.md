@@ -379,6 +379,7 @@ These are the project's own, in two rehearsals of CI. This check read their repo
 | `chaos-all-features`, merged | 39db0961 | 249,795 | 85 | 0.0057%, up to 2.6 s | `late-delivery`. A fault also aborted one transaction (`abort-after-a-lost-add`). |
 | `chaos-doors` | 39db0961 | 130,749 | 45 | 0.23%, up to 5.1 s | **No open bug explains the worst.** |
 
+The late reads of `chaos-doors` are now listed as `late-in-the-door-run`, which excuses none of them.
 The two short runs never put "a producer that gave up gets no false ack" to the test. [The authors' twelve runs of that day](fault-runs-by-chance.md#before-release-02) had two failures, both on an overfilled machine. This check read the report of only one, which kept every promise of safety.
 
 ### Earlier reviews' trials
@@ -399,7 +400,7 @@ Of 287 trials on real processes, controls included, **267 passed, 8 failed and 1
 
 **Most trials first ran at idle priority on full cores, and 56 of those that passed had a failed or void run there too.** Nearly all of those ended in their set-up, or on a limit of time. None showed a loss or a wrong answer. Two may be more than starvation:
 
-- A node of 256 MiB reached 271 while 2,998 strangers left HTTP requests unfinished. The promise of memory has no condition, so that counts against it, and no open bug names it. It was not traced.
+- A node of 256 MiB reached 271 while 2,998 strangers left HTTP requests unfinished. The promise of memory has no condition, so that counts against it, and no open bug named it. It was not traced, and is now listed as `memory-under-http`.
 - aiokafka did not resume within two minutes after all nodes were replaced in silence, which is like `replaced-in-silence`.
 
 ### A trial of the new features

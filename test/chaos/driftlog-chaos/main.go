@@ -19,6 +19,7 @@ import (
 	"driftlog/test/chaos"
 	"driftlog/test/chaos/check"
 	"driftlog/test/chaos/history"
+	"driftlog/test/known"
 )
 
 func main() { cli.Run(rootCommand()) }
@@ -283,5 +284,19 @@ func judge(out *cli.Printer, gate check.Gate, path string) error {
 		return err
 	}
 	report.Gate = gate
+	defer nameUntracedBugs(report)
 	return errors.Join(out.Print(report, report.Write), report.Err())
+}
+
+// nameUntracedBugs points from a miss to an open bug whose cause is not known. That excuses nothing.
+func nameUntracedBugs(report *check.Report) {
+	name := func(p check.Promise, bug string) {
+		if report.Promises[p].Breaches[""] != nil {
+			fmt.Fprintln(os.Stderr, known.Beside(fmt.Sprintf("%q was broken for no known cause", p), bug))
+		}
+	}
+	name(check.WithinMemory, "memory-under-http")
+	if report.Promises[check.DoorsServe] != nil {
+		name(check.DeliveredInTime, "late-in-the-door-run")
+	}
 }
