@@ -11,3 +11,10 @@ As a rule a heartbeat or an empty segment lands in this fault, so the node keeps
 The log does not say which small writes ended the silences in that run. In the test it is the claim of a block of producer ids.
 
 **The test** is `TestANodeThatHasLostItsLaneInASilenceIsNotReadyWhileItsLargePutsFail`, with whole nodes in virtual time. No fault run has an excuse for this bug, so `make chaos` fails if it meets it.
+
+## A fix that was not merged
+
+[The patch](../patches/ready-between-silences.patch) has a node that loses a lane with a segment waiting, in a silence that its neighbours have witnessed, stay stuck until one probe passes. The test then passes, and so did 300 seeds of the simulator.
+
+It also changes every ordinary cut from the store that costs a busy lane: the node goes from storeless to stuck, and is back 0.30 to 0.75 s later (four cuts, one seed). It had run in no real process, and only 76 of the 200 tests in virtual time had ended, none with a failure.
+The node could still flap if no segment was waiting. That was too little evidence for a change to a common failure, made for a rare one.
