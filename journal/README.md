@@ -213,7 +213,7 @@ The work between 5d572859 and release 0.2.0 was joined into one commit, so the c
 | [e2e-by-chance](e2e-by-chance.md) | How the tests of real processes could fail on a good commit, and the start in eight that zeroed 450 MB. |
 | [units-by-chance](units-by-chance.md) | Unit tests and tests in virtual time that could fail on a good commit, and how often the others were run. |
 | [fault-runs-by-chance](fault-runs-by-chance.md) | Why the four fault runs failed with no wrong answer, each promise's margin, and what was mended. |
-| [ci](ci.md) | Each timed target has cores of its own, the others use what those leave, and mutants run side by side. A committed seed gates every promise, and a fresh one gates safety. |
+| [ci](ci.md) | Each timed target has cores of its own, the others use what those leave, and mutants run side by side. A committed seed gates every promise. What does not fit in 8 cores runs apart, on 32. |
 | [store-as-witness](store-as-witness.md) | The fault run holds every ack to the store's record of what had landed, and no longer guesses who gave it. |
 | [wrong-answers](wrong-answers.md) | A digest that was a CRC, changes for clients that had gone, memory through a deputy, and a login that crashed one. |
 | [reviews](reviews.md) | What independent readers found, and whether each changed fault test is as strict as before. |

@@ -1,5 +1,7 @@
 # CI in half an hour
 
+That was on 32 cores. CI now has [eight](#eight-cores).
+
 CI took 64 of its 90 minutes on 32 cores, with transactions still to come. It ran six stages one after another, to keep tests with deadlines away from
 those that use every core. So the machine was mostly idle: the fault run needs about eight cores for a quarter of an hour, and the client tests mostly wait.
 
@@ -287,3 +289,54 @@ The clusters of the timed targets use a quarter to a half of their cores. To giv
 
 **The host.** It took 1.9% of the machine's time on average, alike on all cores, and up to 14% in ten seconds. At least 100 GiB stayed free. An hour earlier, with other work on the machine, it took 1 to 3% while fewer than 24 cores
 were wanted, 5% at 24 to 28, and 13% above that. So on a crowded host the idle class may cost the timed targets something after all. If one is late, look at `.cache/ci/machine`, and lower the untimed targets' threads first.
+
+## Eight cores
+
+CI went from 32 cores to 8, with the same 90 minutes. That is 43,200 core-seconds, and the targets took about 48,000. Worse, each timed target now needs the whole machine, and in a row they take about 105 minutes.
+
+**The question for a larger machine** was only whether the targets that leave CI still pass. One of 32 cores ran them.
+
+| option | |
+|---|---|
+| Run two timed targets on the same eight cores. | Not tried. Each wants three or four on average, and [starved runs](fault-runs-by-chance.md#our-own-mistake) have broken promises before. |
+| Shorten the fault runs, or run fewer clients. | That eases them. |
+| Take out `chaos`, which had 12 cores. | It is also the target that fails most often. But it passed on eight, and used three on average, so it does not need a larger machine. It stays. |
+| Take out `test-apps`, and keep `race-units`. | They take as long, and the first is a test of faults. |
+| **Take out what fills its cores, and the second of the two long fault runs.** | Chosen: `mutants`, `race-units`, `race-e2e`, the simulator's seeds from 3,001 on, and `chaos-fresh`. |
+
+`chaos-fresh` does run on eight cores, but only beside `chaos` does it fit in the time, and the two together had 20. It is the same run with a random seed and merged batches, and fewer promises decide it.
+`chaos-all-features` still has merged batches in CI. **The cost** is that CI has no random seed, no mutants, and the race detector only in virtual time. Nothing starts `.ci/run large` by itself.
+
+The first runs had the untimed targets, and other work at idle priority, beside every timed one.
+
+| target | length on 8 cores | core-seconds | | target, on 32 cores | length | core-seconds |
+|---|--:|--:|---|---|--:|--:|
+| `test-clients` | 17:24 | 3,949 | | `sim` | 16:31 | 8,361 |
+| `chaos` | 16:37 | 2,965 | | `chaos-fresh` | 16:13 | 3,318 |
+| `test-apps` | 8:43 | 2,042 | | `race-units` | 7:55 | 4,049 |
+| `order`, and five small ones beside it | 7:33 | 1,380 | | `mutants` | 6:59 | 3,853 |
+| `test-e2e` | 5:48 | 1,076 | | `race-e2e` | 5:22 | 1,892 |
+| `chaos-all-features` | 5:18 | 913 | | | | |
+| `chaos-doors` | 3:50 | 764 | | | | |
+| `fuzz` | 2:30 | 550 | | | | |
+| `test-upgrade` | 1:42 | 350 | | | | |
+
+While `make ahead` compiled beside `chaos`, the store was once held back for 0.9 s, and the checker excuses 0.25. We infer that it waited for the disk. So `chaos` now comes last, when the untimed targets have ended.
+
+### What failed
+
+| where | what | |
+|---|---|---|
+| CI on 32 cores, `test-clients` | Sarama 1.38.1 reordered two events. | [Its own race](bugs/c-sarama-not-connected.md), which the driver now avoids. |
+| CI on 32 cores, `chaos` | librdkafka's group got 46 events up to 2.33 s late, 414 s into the run. | **Not traced, and not mended.** See below. |
+| CI on 32 cores, `chaos-fresh`, seed 788777291 | A franz-go member gave up after a refused dial, and its group rebalanced. | **Not traced.** It is like `refused-twice`, but was outside that bug's conditions. |
+| 8 cores, `test-clients` | A Java member ended on `java-poll-overtaken`. | Kafka has that race too. [The test changed](reviews/tests-changed-for-eight-cores.md). |
+| 32 cores, `race-e2e` and `race-units` | Every test that opens a door found a port taken. | That machine gave outgoing connections the ports 16384 to 32767, where the tests put doors. In a network namespace with Linux's usual range they passed. |
+| 32 cores, `race-units`, twice | The test of huge pages counted 103 and 107 MB of page faults, of 96. | Alone it passed 20 times of 20. It now has a process of its own, and the target passed. |
+| 32 cores, `chaos-fresh`, which passed | A node was ready while its large puts failed. | A new open bug, [ready-between-silences](bugs/ready-between-silences.md). |
+
+**The late read.** Only the run's last lines were kept. In our run of that seed, a member was flooded from 407 to 412 s while its store was slow, and partitions moved into its lane just then.
+librdkafka's fetches were held for 0.8 s, and six partitions were refused twice, half a second apart, before it found them at the flooded node. No event of theirs was late that time.
+That chain is one guess. Others are [readers that fall into the packs](bugs/fallen-into-the-packs.md), and [a backoff](bugs/librdkafka-backs-off.md#after-a-kill) from a node that had come back at 406 s.
+In all of our run only two stretches left over 0.9 s of a delivery unexplained, with 1.28 and 1.14 s. So there was nothing to replay, and we changed no rule on a guess.
+A run that fails on a late read or a rebalance now ends with what that group met just before.

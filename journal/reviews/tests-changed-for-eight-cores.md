@@ -38,6 +38,13 @@ librdkafka, and perhaps Java under KIP-848, can commit from another thread an ev
 Those three ran together, while their nodes were starved for seconds at a time and logged "this process was paused". A run with a lane each got no processor for two minutes, and was stopped. Neither says anything of the bound on an idle machine.
 Java under KIP-848 then passed with a lane each, in 47.9 s. The driver compiles with 2.0.1, 2.8.2, 3.9.2 and 4.4.0, and each passes `TestGroupSharesATopicAndResumesFromItsCommits`. The paused shape was not run.
 
+### A third reading
+
+To close that one point, the test now fails if a partition gets over six new leader epochs for each failure. One run of all 18 cases passed, with two at most.
+Another reader, who ran nothing, found the test stronger overall, and **still not as strict:** up to six epochs a failure, needless changes of leader at one epoch, and any number of these exceptions could pass.
+As that reader proposed, a second exception in one case now fails it. So what passes now, and failed before, is one such exception in a case, from which the member recovers with no event skipped.
+The reader also noted that nodes which are starved raise epochs rightly, so the new bound could fail a sound cluster on a very crowded machine.
+
 ## Huge pages
 
 With `make` in place of `untouched`, the test fails three times of three, with 202 MB touched. Unchanged, it passes five times of five, with and without the race detector. The limit is the same.

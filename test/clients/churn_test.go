@@ -118,15 +118,20 @@ func (r *rig) wantNothingSkipped(members ...*recorder) {
 	}
 }
 
-// showOvertakenPolls is for members that have had to stay, and to read on, through that race of Java's.
+// showOvertakenPolls is for members that have had to stay, and to read on, through that race of Java's. It is too rare to come twice by chance.
 func (r *rig) showOvertakenPolls(members ...*recorder) {
 	r.Helper()
+	overtaken := 0
 	for _, member := range members {
 		for _, failure := range member.all(Failure) {
 			if failure.Error == "java.lang.IllegalStateException: "+overtakenPoll {
+				overtaken++
 				r.shows("java-poll-overtaken", "%s has sought back after %s", member.name, failure.Error)
 			}
 		}
+	}
+	if overtaken > 1 {
+		r.Errorf("%d polls were overtaken", overtaken)
 	}
 }
 
