@@ -307,7 +307,7 @@ CI went from 32 cores to 8, with the same 90 minutes. That is 43,200 core-second
 `chaos-fresh` does run on eight cores, but only beside `chaos` does it fit in the time, and the two together had 20. It is the same run with a random seed and merged batches, and fewer promises decide it.
 `chaos-all-features` still has merged batches in CI. **The cost** is that CI has no random seed, no mutants, and the race detector only in virtual time. Nothing starts `.ci/run large` by itself.
 
-The first runs had the untimed targets, and other work at idle priority, beside every timed one.
+The first runs had the untimed targets, and other work at idle priority, beside every timed one. On 32 cores each target has passed, but not all in one run: see [below](#what-failed).
 
 | target | length on 8 cores | core-seconds | | target, on 32 cores | length | core-seconds |
 |---|--:|--:|---|---|--:|--:|
@@ -322,6 +322,9 @@ The first runs had the untimed targets, and other work at idle priority, beside 
 | `test-upgrade` | 1:42 | 350 | | | | |
 
 While `make ahead` compiled beside `chaos`, the store was once held back for 0.9 s, and the checker excuses 0.25. We infer that it waited for the disk. So `chaos` now comes last, when the untimed targets have ended.
+
+A whole run with empty Go caches then passed in 69 minutes, at 50bb085252. The untimed targets had ended after 47, and `chaos` had 0.97 s to spare for a live group and 0.21 s for SIGTERM.
+Of the 21 minutes left, `race-units` might take about ten, or `race-e2e` seven. Neither was tried on eight cores, and we kept the time as slack for a slower host.
 
 ### What failed
 
