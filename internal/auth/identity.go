@@ -18,6 +18,13 @@ type identity struct {
 	former string
 	lossy  bool
 	host   string
+	// statedHost is the address that a door which is not trusted gives for its client. Denials hold for it too, and grants do not.
+	statedHost string
+}
+
+// isAt reports whether an ACL is for the client's address.
+func (who identity) isAt(acl format.ACL) bool {
+	return coversHost(acl.Host, who.host) || acl.Permission == deny && who.statedHost != "" && coversHost(acl.Host, who.statedHost)
 }
 
 func userIdentity(name, host string) identity {
@@ -70,16 +77,35 @@ func (who identity) encode() (principal, host string) {
 	case len(who.principals) > 1:
 		principal = who.principals[0]
 	default:
-		return who.principals[0], who.host
+		return who.principals[0], who.encodeHosts()
 	}
-	return principal, strings.Join(append([]string{who.host, fmt.Sprint(who.lossy)}, who.principals...), "\x00")
+	return principal, strings.Join(append([]string{who.encodeHosts(), fmt.Sprint(who.lossy)}, who.principals...), "\x00")
 }
 
 func decodeIdentity(principal, host string) identity {
+	who := identity{principals: []string{principal}}
 	if parts := strings.Split(host, "\x00"); len(parts) > 2 {
-		return identity{principals: parts[2:], former: principal, lossy: parts[1] == "true", host: parts[0]}
+		who, host = identity{principals: parts[2:], former: principal, lossy: parts[1] == "true"}, parts[0]
 	}
-	return identity{principals: []string{principal}, host: host}
+	who.host, who.statedHost = decodeHosts(host)
+	return who
+}
+
+// encodeHosts puts the stated host in the zone of the other's IPv6 form. ACLs ignore a zone, so a node of an earlier build still judges by the door's address.
+func (who identity) encodeHosts() string {
+	door, err := netip.ParseAddr(who.host)
+	if who.statedHost == "" || err != nil {
+		return who.host
+	}
+	return netip.AddrFrom16(door.As16()).WithZone(who.statedHost).String()
+}
+
+func decodeHosts(encoded string) (host, statedHost string) {
+	door, _ := netip.ParseAddr(encoded) // anything else has no zone
+	if _, stated := parseHost(door.Zone()); !stated {
+		return encoded, ""
+	}
+	return door.WithZone("").Unmap().String(), door.Zone()
 }
 
 // parseHost takes an address in any spelling, or a range.

@@ -125,6 +125,30 @@ func TestADenialHoldsInEverySpellingOfAHost(t *testing.T) {
 	}
 }
 
+func TestAStatedHostIsDeniedAndIsGrantedNothingHereOrAtAnotherNode(t *testing.T) {
+	for _, door := range []string{"10.0.0.1", "2001:db8::1", "fe80::1%eth0"} {
+		for _, stated := range []string{"192.0.2.7", "2001:db8::7", "fe80::7%eth1"} {
+			r := newRig(t)
+			r.grant("allow User:ann * read literal open", "deny User:ann 192.0.2.8 read literal open",
+				"allow User:ann * read literal denied", "deny User:ann "+stated+" read literal denied",
+				"allow User:ann * read literal denied-to-the-door", "deny User:ann "+door+" read literal denied-to-the-door",
+				"allow User:ann "+stated+" read literal granted", "allow User:ann "+door+" read literal granted-to-the-door")
+			here := r.Vouched("User:ann", door)
+			here.AlsoDenyAt(stated)
+			for topic, want := range map[string]bool{"open": true, "denied": false, "denied-to-the-door": false, "granted": false, "granted-to-the-door": true} {
+				for _, s := range []*Session{here, r.Vouched(here.Identity())} {
+					if s.Allows(Read, Topic(topic)) != want {
+						t.Errorf("%s at the door %s may read %s: %v", stated, door, topic, !want)
+					}
+				}
+			}
+			if _, encoded := here.Identity(); !coversHost(door, encoded) || coversHost(stated, encoded) {
+				t.Errorf("a build that knows of one host does not take %q for the door", encoded)
+			}
+		}
+	}
+}
+
 func TestADenialThatCouldMatchNobodyIsRefused(t *testing.T) {
 	for denial, taken := range map[[2]string]bool{
 		{"User:ann", "till.example"}: false, {"user:ann", "*"}: false, {"User:CN=till, O=Kestrel", "*"}: false, {"User:CN = till", "*"}: false,

@@ -171,7 +171,7 @@ func (p *Policy) bearingOn(who identity, search func(principal string, visit fun
 	return func(yield func(format.ACL) bool) {
 		wanted, onlyDenials := true, false
 		visit := func(acl format.ACL) {
-			if wanted && coversHost(acl.Host, who.host) && (acl.Permission == deny || !onlyDenials) {
+			if wanted && who.isAt(acl) && (acl.Permission == deny || !onlyDenials) {
 				wanted = yield(acl)
 			}
 		}

@@ -139,6 +139,19 @@ func TestADoorsWordOnItsClientCountsOnlyFromATrustedNetwork(t *testing.T) {
 					t.Errorf("the topic for %s gave %v", host, err)
 				}
 			}
+
+			// A denial holds whoever says where the client is.
+			_, err = root.CreateTopic(ctx, 1, 1, nil, "denied")
+			must(t, err)
+			_, err = root.CreateACLs(ctx, kadm.NewACLs().Topics("denied").Groups("denied").ResourcePatternType(kadm.ACLPatternLiteral).Operations(kadm.OpAll).
+				Allow("User:till").Deny("User:till").DenyHosts(clientHost))
+			must(t, err)
+			if err := as("till").ProduceSync(ctx, &kgo.Record{Topic: "denied"}).FirstErr(); !errors.Is(err, kerr.TopicAuthorizationFailed) {
+				t.Errorf("an append from the denied host gave %v", err)
+			}
+			if _, err := kadm.NewClient(as("till")).FetchOffsets(ctx, "denied"); !errors.Is(err, kerr.GroupAuthorizationFailed) {
+				t.Errorf("a group's offsets for the denied host gave %v", err)
+			}
 		})
 	}
 }

@@ -61,7 +61,7 @@ func (c *conn) screenStranger(key kmsg.Key, frameBytes int) error {
 	}
 	if secured := c.TLS(); secured != nil && !c.login.begun {
 		if session := c.server.config.Guard.ByCertificate(secured, c.Host()); session != nil {
-			c.caller.Store(session)
+			c.admit(session)
 			return nil
 		}
 	}
@@ -73,6 +73,14 @@ func (c *conn) screenStranger(key kmsg.Key, frameBytes int) error {
 		return fmt.Errorf("a frame of %d bytes before authentication", frameBytes)
 	}
 	return nil
+}
+
+// admit gives the connection its session. A door that is not trusted cannot win its client a right, but its word is enough to deny one.
+func (c *conn) admit(session *auth.Session) {
+	if session != c.caller.Load() { // a renewal ends in the same one
+		session.AlsoDenyAt(c.client.Machine())
+		c.caller.Store(session)
+	}
 }
 
 // settleCaller rules SASL out once a certificate has let a request in. So a request has one caller from its start to its answer.
@@ -159,7 +167,7 @@ func (c *conn) stepLogin(message []byte) ([]byte, error) {
 		c.login = login{begun: true}
 	}
 	if session != nil { // a renewal that fails leaves the requests in flight their caller
-		c.caller.Store(session)
+		c.admit(session)
 		c.countForUser()
 	}
 	if errors.Is(err, auth.ErrLoginFailed) {

@@ -21,12 +21,16 @@ const testPassword = "open sesame"
 
 // guarded runs a test in virtual time, with the users "root", who is a super user, and "clerk".
 func guarded(t *testing.T, test func(*testing.T, *testServer)) {
+	guardedWith(t, Config{}, test)
+}
+
+func guardedWith(t *testing.T, config Config, test func(*testing.T, *testServer)) {
 	var server *testServer
-	guard := auth.NewGuard(auth.Config{
+	config.Guard = auth.NewGuard(auth.Config{
 		Mechanisms: []string{auth.Plain, auth.ScramSHA256},
 		Policy:     func() *auth.Policy { return server.fake.Policy() }, Secret: func() []byte { return []byte("secret") },
 	})
-	inVirtualTime(t, Config{Guard: guard}, func(t *testing.T, s *testServer) {
+	inVirtualTime(t, config, func(t *testing.T, s *testServer) {
 		server = s
 		s.fake.ChangePolicy(t.Context(), func(p *auth.Policy) format.AccessChange {
 			return p.SecuredBy(format.Security{Passwords: true, SuperUsers: []string{"User:root"}})

@@ -6,9 +6,12 @@ import (
 	"testing"
 	"testing/synctest"
 
+	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
 
+	"driftlog/internal/auth"
 	"driftlog/internal/door/protocol"
+	"driftlog/internal/format"
 	"driftlog/internal/kafka/compat"
 )
 
@@ -44,6 +47,38 @@ func TestAClientIsOneThroughAnyDoorAndItsRightsAreThoseOfTheDoorsAddress(t *test
 			t.Error("a producer is woken only through the door at which it got stuck")
 		}
 	})
+}
+
+func TestAHostThatIsDeniedDoesNotGetInThroughADoor(t *testing.T) {
+	d := new(doorPort)
+	guardedWith(t, Config{Doors: d}, d.before(func(t *testing.T, s *testServer, _ *doorPort) {
+		s.grant(auth.Write, auth.Topic("events"))
+		clerk := s.loginAs("clerk")
+		for _, c := range []struct {
+			denied string
+			want   error
+		}{{"192.0.2.8", nil}, {"192.0.2.7", kerr.TopicAuthorizationFailed}} {
+			denial := clerkMay(auth.Write, auth.Topic("events"))
+			denial[0].Host, denial[0].Permission = c.denied, kmsg.ACLPermissionTypeDeny
+			s.changeAccess(format.AccessChange{Granted: denial})
+			code := ask[*kmsg.ProduceResponse](clerk, produceRequest(13, "events", eventOf(1))).Topics[0].Partitions[0].ErrorCode
+			if got := kerr.ErrorForCode(code); got != c.want {
+				t.Errorf("with %s denied, an append from 192.0.2.7 gets %v", c.denied, got)
+			}
+		}
+	}))
+}
+
+// Doors beside their clients give them all one address, and an owner keeps a producer's batches to one route.
+func TestTwoUsersBehindDoorsAreNotTakenForOneProducer(t *testing.T) {
+	d := new(doorPort)
+	guardedWith(t, Config{Doors: d}, d.before(func(t *testing.T, s *testServer, _ *doorPort) {
+		s.grant(auth.Write, auth.Topic("events"))
+		keyOf := func(user string) uint64 { return s.senderOf(s.loginAs(user), -1).Client }
+		if first, again, other := keyOf("root"), keyOf("root"), keyOf("clerk"); again != first || other == first {
+			t.Errorf("the owner is told of one user as %x and %x, and of the other as %x", first, again, other)
+		}
+	}))
 }
 
 func TestARollCallLeavesOutDoorsConnections(t *testing.T) {

@@ -63,7 +63,12 @@ const doorHost, strangerHost = 1, 66
 // behindADoor is inVirtualTime with all clients at a door's first virtual broker.
 func behindADoor(t *testing.T, test func(*testing.T, *testServer, *doorPort)) {
 	d := new(doorPort)
-	inVirtualTime(t, Config{Doors: d}, func(t *testing.T, s *testServer) {
+	inVirtualTime(t, Config{Doors: d}, d.before(test))
+}
+
+// before makes a server's clients come through the door, which is not trusted, from 192.0.2.7.
+func (d *doorPort) before(test func(*testing.T, *testServer, *doorPort)) func(*testing.T, *testServer) {
+	return func(t *testing.T, s *testServer) {
 		d.fakeBackend, d.t, d.pipes = s.fake, t, &pipeListener{accepted: make(chan net.Conn), closed: make(chan struct{})}
 		way := &doorway.Doorway{Node: d}
 		go s.ServeDoors(d.pipes, way)
@@ -77,7 +82,7 @@ func behindADoor(t *testing.T, test func(*testing.T, *testServer, *doorPort)) {
 			return conn, err
 		}
 		test(t, s, d)
-	})
+	}
 }
 
 func (d *doorPort) dialFrom(host byte) net.Conn {

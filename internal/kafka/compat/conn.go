@@ -96,7 +96,7 @@ func (c *Conn) CameThroughDoor(host string, broker int) {
 }
 
 // Machine is the client's address, by which its connections are matched with each other. Behind a door it is the door's word,
-// trusted or not, since one client may come through several. So no right may depend on it: that is for [Socket.Host].
+// trusted or not, since one client may come through several. So it may deny a right, and grant none: that is for [Socket.Host].
 func (c *Conn) Machine() string {
 	if c.door != nil {
 		return c.door.host

@@ -10,6 +10,7 @@ import (
 	"driftlog/internal/batch"
 	"driftlog/internal/log/lane"
 	"driftlog/internal/log/order"
+	"driftlog/internal/quota"
 )
 
 // An owner keeps the batches of a producer without idempotence in order, and needs to know how each came (order/order.go).
@@ -29,11 +30,8 @@ type origin struct {
 	namesakes *namesakes
 }
 
-// SenderKey tells a producer without idempotence from others, unless it has [FenceMark]. It is never 0.
+// SenderKey tells a producer without idempotence from others, as far as that can be done before it has logged in. It is never 0.
 func (r Request) SenderKey() uint64 { return r.Client().Key | 1 }
-
-// Sender is the key that the connection's first batch without idempotence was given.
-func (p *Produce) Sender() uint64 { return p.origin.client }
 
 func (p *Produce) connection() time.Duration { return p.origin.since.Sub(p.registry.TimeOf(0)) }
 
@@ -45,9 +43,13 @@ func (p *Produce) sender(b batch.Batch, wallClock func() time.Time) lane.Sender 
 			o.gets = o.traits.Match()
 			c.registry.observer.Suspected(o.gets)
 		}
-		if slices.Contains(strings.Split(p.ClientID, ","), FenceMark) {
+		marked := slices.Contains(strings.Split(p.ClientID, ","), FenceMark)
+		if marked {
 			o.gets &= Hush // which keeps a stopping node from closing on its requests
-			// Its key has no address, and anyone may take an id. So the user counts, or one could fence another for good.
+		}
+		// Anyone may take an id. A marked client's key has no address, and behind a door the address is only the door's word.
+		// So the user counts, or one could fence another for good.
+		if marked || c.door != nil && c.socket.Principal() != "User:"+quota.Anonymous {
 			o.client = hashClient(o.client, c.socket.Principal()) | 1
 		}
 		if c.plain.Store(true); o.gets.Has(NoFence) {

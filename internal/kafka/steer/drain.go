@@ -125,7 +125,7 @@ func (p *ProduceRoute) noteForDrain(appends int) {
 		p.await()
 	}
 	if p.Reverses() && p.Pause.pausesOnGreeting() {
-		p.Pause.reverser.Store(p.Sender())
+		p.Pause.reverser.Store(p.SenderKey())
 	}
 }
 
