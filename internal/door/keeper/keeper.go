@@ -6,6 +6,7 @@
 package keeper
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -17,8 +18,6 @@ const (
 	PingInterval = 100 * time.Millisecond
 	// viewers is how many nodes are asked for their views, so that the news still comes when one or two have failed.
 	viewers = 3
-	// clusterGone is how long all of a cluster's nodes must be silent before a new cluster may take its place.
-	clusterGone = 2 * time.Second
 )
 
 // A Path is one address at which a node may be. Several can lead to one node.
@@ -54,11 +53,8 @@ type Keeper struct {
 	LanesPerBroker int
 
 	paths []*Path
-	// cluster is the one that the door serves, and clusterHeard when one of its nodes last spoke.
-	cluster      string
-	clusterHeard time.Duration
-	// strangers are the clusters that have been seen alive beside it.
-	strangers map[string]bool
+	// cluster is the first that answered, and the only one that the door ever serves. Silence cannot show that it has gone for good.
+	cluster string
 
 	// view is the most credible, and outlives its sender. listed has its nodes by id.
 	view   *protocol.View
@@ -128,27 +124,11 @@ func (k *Keeper) Heard(now time.Duration, p *Path, report protocol.Report, asked
 	if report.View != nil && report.View.Cluster != "" {
 		p.Cluster, p.view, p.viewAt = report.View.Cluster, report.View, now
 	}
-	k.noteCluster(now, p)
+	k.cluster = cmp.Or(k.cluster, p.Cluster)
 	if report.View != nil {
 		k.chooseView()
 	}
 	return replaced
-}
-
-// noteCluster keeps the door to the first cluster that it met. One that was made after that had gone may follow it.
-func (k *Keeper) noteCluster(now time.Duration, p *Path) {
-	switch {
-	case p.Cluster == "":
-	case p.Cluster == k.cluster:
-		k.clusterHeard = now
-		for _, other := range k.paths {
-			if k.Foreign(other) && other.answers() && !k.strangers[other.Cluster] {
-				k.strangers[other.Cluster] = true
-			}
-		}
-	case k.cluster == "" || p.seed && !k.strangers[p.Cluster] && now-max(k.clusterHeard, k.woke) >= clusterGone:
-		k.cluster, k.clusterHeard, k.strangers, k.view, k.listed = p.Cluster, now, map[string]bool{}, nil, nil
-	}
 }
 
 // An Ending is how a watch, or a dial for one, has failed.

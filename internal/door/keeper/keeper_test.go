@@ -430,7 +430,7 @@ func TestNodesThatAreAllNewAreFoundAndTheOldForgotten(t *testing.T) {
 	}
 }
 
-func TestAnotherClusterGetsNoClientsUnlessItWasMadeAfterOursHadGone(t *testing.T) {
+func TestAnotherClusterGetsNoClientsHoweverLongOursIsSilent(t *testing.T) {
 	w := newWorld(t, 1)
 	w.addCluster("two", "m", 1)
 	w.SetSeeds([]string{"n0:1", "m0:1", "k0:1"})
@@ -441,9 +441,11 @@ func TestAnotherClusterGetsNoClientsUnlessItWasMadeAfterOursHadGone(t *testing.T
 	w.run(time.Minute)
 	w.leads(0, "")
 	w.addCluster("three", "k", 1)
-	w.run(500 * ms)
-	w.leads(0, "k0")
-	w.wantCuts("n0 replaced")
+	w.run(time.Minute)
+	w.leads(0, "")
+	w.nodes[0].silent = false
+	w.run(time.Minute)
+	w.leads(0, "n0")
 }
 
 func TestDisplacedClientsAreMovedBackAFewAtATime(t *testing.T) {
