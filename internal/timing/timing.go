@@ -20,7 +20,7 @@ const (
 const (
 	// KeepAlive is how often a caller pings when it has nothing else to say, and dials when it has no connection.
 	KeepAlive = 200 * time.Millisecond
-	// PeerAnswer is how long a peer has for a handshake, or for a question that it answers from memory.
+	// PeerAnswer is how long a peer has for each step of a handshake, or for a question that it answers from memory.
 	PeerAnswer = time.Second
 	// PeerGone is how long the other end may send nothing, or read nothing, before it is hung up on.
 	PeerGone = 5 * time.Second

@@ -8,6 +8,7 @@
 //	mesh.go      the connections that carry links
 //	strangers.go callers who have yet to prove themselves
 //	service.go   calling a service, and agreeing on a version
+//	handshake.go making a connection, however slow the way to the peer is
 //	stream.go    the life of a lasting connection, and when it may be dialled again
 //	frame.go     the frames on such a connection
 //	inquiry.go   services of one question and one answer
@@ -18,9 +19,7 @@ import (
 	"bufio"
 	"context"
 	"crypto/tls"
-	"encoding/binary"
 	"errors"
-	"io"
 	"net"
 	"slices"
 	"sync"
@@ -80,6 +79,10 @@ type Mesh struct {
 	moved  atomic.Int64
 	codec  links.Codec
 	coders *coders
+	// life ends with Accept, and so do the handshakes that are under way.
+	life context.Context
+	end  context.CancelFunc
+	late lateHandshakes
 
 	mu sync.Mutex
 	// wires has two for a peer if both ends dialled at once. Both ends send on the same one,
@@ -100,6 +103,7 @@ type wire struct {
 
 func New(config Config) (*Mesh, error) {
 	m := &Mesh{config: config, coders: newCoders(), wires: map[format.NodeID][]*wire{}, dialling: map[format.NodeID]bool{}}
+	m.life, m.end = context.WithCancel(context.Background())
 	return m, m.UseSecret(config.Secret)
 }
 
@@ -118,6 +122,7 @@ func (m *Mesh) Moved() int64 { return m.moved.Load() }
 // Accept serves callers until the context ends.
 func (m *Mesh) Accept(ctx context.Context, listener net.Listener) {
 	defer context.AfterFunc(ctx, func() { listener.Close() })()
+	defer m.end()
 	var unproven strangers
 	for {
 		conn, err := listener.Accept()
@@ -179,23 +184,6 @@ func (m *Mesh) dial(ctx context.Context, peer *format.Statement) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	delete(m.dialling, peer.ID)
-}
-
-// greet completes the handshake and swaps node ids.
-func (m *Mesh) greet(conn net.Conn) (format.NodeID, error) {
-	conn.SetDeadline(time.Now().Add(timing.PeerAnswer))
-	id := binary.BigEndian.AppendUint64(nil, uint64(m.config.Self))
-	if _, err := conn.Write(id); err != nil {
-		return 0, err
-	}
-	if _, err := io.ReadFull(conn, id); err != nil {
-		return 0, err
-	}
-	peer := format.NodeID(binary.BigEndian.Uint64(id))
-	if peer == m.config.Self || peer == links.Everyone {
-		return 0, errors.New("not another node")
-	}
-	return peer, conn.SetDeadline(time.Time{})
 }
 
 // serve is either end of a link.

@@ -53,7 +53,7 @@ func (m *Mesh) call(ctx context.Context, peer *format.Statement, names ...Servic
 			return nil, err
 		}
 	}
-	conn, err := m.connect(ctx, peer, m.offering(names...))
+	conn, err := m.connect(ctx, peer, names)
 	if err != nil {
 		return nil, err
 	}
@@ -105,16 +105,20 @@ type countedConn struct {
 	// peer and service are known after the handshake.
 	peer    format.NodeID
 	service Service
+	// heard, if set, is rung whenever some of the handshake comes.
+	heard Bell
 }
 
 func (c *countedConn) name(peer format.NodeID, secured *tlsio.Conn) {
-	c.peer = peer
+	c.peer, c.heard = peer, nil
 	c.service, _, _ = agreed(secured)
 }
 
 func (c *countedConn) Read(p []byte) (int, error) {
 	n, err := c.Conn.Read(p)
-	c.mesh.moved.Add(int64(n))
+	if c.mesh.moved.Add(int64(n)); c.heard != nil && n > 0 {
+		c.heard.Ring()
+	}
 	return n, err
 }
 
@@ -125,24 +129,6 @@ func (c *countedConn) Write(p []byte) (int, error) {
 		wrote(c.peer, c.service, n)
 	}
 	return n, err
-}
-
-func (m *Mesh) connect(ctx context.Context, peer *format.Statement, config *tls.Config) (*tlsio.Conn, error) {
-	dialling, cancel := context.WithTimeout(ctx, timing.PeerAnswer)
-	conn, err := m.config.Dial(dialling, "tcp", peer.PeerAddress)
-	if cancel(); err != nil {
-		return nil, err
-	}
-	defer context.AfterFunc(ctx, func() { conn.Close() })() // a frozen peer accepts, and then says nothing
-	counted := &countedConn{Conn: tlsio.Direct(conn), mesh: m}
-	secured := tlsio.Client(counted, config)
-	// Another process may have the address by now, even this one.
-	if answered, err := m.greet(secured); err != nil || answered != peer.ID {
-		conn.Close()
-		return nil, errors.Join(errors.New("the peer is not at its address"), err)
-	}
-	counted.name(peer.ID, secured)
-	return secured, nil
 }
 
 // answer gives a caller to the service that it named, or else to the mesh.

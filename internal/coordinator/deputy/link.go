@@ -92,6 +92,7 @@ func (r *Router) tendLinks() {
 // connect is a link's life. Only a request brings another: see linkTo.
 func (r *Router) connect(ctx context.Context, l *link, owner *format.Statement) {
 	read := func(_ context.Context, conn net.Conn) {
+		l.heardFor.Store(int64(time.Since(l.dialledAt))) // in the handshake, which has just ended
 		for in := framing.Of(bufio.NewReader(listener{conn, l})); r.receive(l, in) == nil; {
 		}
 	}
