@@ -26,6 +26,7 @@ type scriptedPayer struct {
 	epoch   int16
 
 	eventBytes int
+	damages    bool
 }
 
 func startPayer(t *testing.T, c *virtual.Cluster) *scriptedPayer {
@@ -93,12 +94,16 @@ func (p *scriptedPayer) produce(partition, sequence int32) (code func() int16, _
 	const transactionalFlag = 0x10
 	b := batchtest.Draft(kmsg.Record{Value: make([]byte, p.eventBytes)})
 	b.Attributes, b.ProducerID, b.ProducerEpoch, b.FirstSequence = transactionalFlag, p.id, p.epoch, sequence
+	records := batchtest.Seal(b)
+	if p.damages {
+		records[len(records)-1]++
+	}
 	topics, err := p.Admin().ListTopics(p.t.Context(), "payments")
 	if err != nil {
 		return nil, err
 	}
 	r, err := (&kmsg.ProduceRequest{TransactionID: new("payer"), Acks: -1, TimeoutMillis: 10_000, Topics: []kmsg.ProduceRequestTopic{{
-		Topic: "payments", Partitions: []kmsg.ProduceRequestTopicPartition{{Partition: partition, Records: batchtest.Seal(b)}},
+		Topic: "payments", Partitions: []kmsg.ProduceRequestTopicPartition{{Partition: partition, Records: records}},
 	}}}).RequestWith(p.t.Context(), p.Broker(int(topics["payments"].Partitions[partition].Leader)))
 	return func() int16 { return r.Topics[0].Partitions[0].ErrorCode }, err
 }
@@ -154,7 +159,7 @@ func TestARequestThatWasGivenUpBeforeACommitJoinsNoLaterTransaction(t *testing.T
 		p.write(0, 1, nil)
 		p.write(1, 0, kerr.UnknownProducerID)
 		p.sendOffset(kerr.UnknownProducerID)
-		p.end(kgo.TryCommit, nil)
+		p.end(kgo.TryCommit, kerr.InvalidTxnState) // a client that repeats a batch on a new connection has not given it up, and has now lost it
 		p.wantEmpty(1)
 	})
 }

@@ -17,7 +17,6 @@ import (
 // EncodeReply answers with the outcomes so far.
 func (p *produce) EncodeReply(on transport.Occasion) (sendAt instant, last bool) {
 	s := p.conn.server
-	p.client.NoteDeletedTopics(func(ref wire.TopicRef) bool { return s.cachedTopic(ref) != nil })
 	verdict := p.client.Settle(on.Now, s.takesAppends, s.countRefusal)
 	p.noteForRedeals(verdict.Failed, on.Now)
 	if verdict.CloseAfter > 0 {

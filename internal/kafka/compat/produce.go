@@ -76,7 +76,7 @@ type Attempt struct {
 	// piped says that it is in its connection's [pipeline], and inRun that its [runs] have let it in.
 	piped, inRun bool
 	// deleted says that its topic has gone since it reached the log.
-	deleted bool
+	deleted atomic.Bool
 	// withheld says that the reply does not mention it, and lone that its ack is [CodeLoneAck].
 	withheld, lone bool
 }

@@ -42,7 +42,7 @@ func (p *Produce) outcome(try *Attempt) (offset, start int64, err error) {
 	switch a := try.Append; {
 	case a == nil:
 		return -1, -1, try.Refused
-	case try.deleted:
+	case try.deleted.Load():
 		return -1, -1, errTopicGone
 	case !try.Decided.Load():
 		return -1, -1, errUndecided
@@ -125,7 +125,7 @@ func (p *Produce) abortFreesSequences() bool {
 	return p.Transactional && p.Version < wire.ProduceRaisesEpochsVersion && p.Gets(DoubtInTransactions)
 }
 
-// NoteDeletedTopics comes just before Settle. It keeps such a transaction's abort from waiting for a batch that was refused because its topic has just gone.
+// NoteDeletedTopics comes once, just before LostBatch. It keeps such a transaction's abort from waiting for a batch that was refused because its topic has just gone.
 func (p *Produce) NoteDeletedTopics(exists func(wire.TopicRef) bool) {
 	if !p.abortFreesSequences() {
 		return
@@ -133,7 +133,7 @@ func (p *Produce) NoteDeletedTopics(exists func(wire.TopicRef) bool) {
 	for try := range p.Attempts {
 		if try.Append != nil {
 			_, _, err := p.outcome(try)
-			try.deleted = PartitionCode(err) == CodeRetry && !exists(*try.Topic)
+			try.deleted.Store(PartitionCode(err) == CodeRetry && !exists(*try.Topic))
 		}
 	}
 }

@@ -1,12 +1,9 @@
 package compat
 
 import (
-	"errors"
-
 	"github.com/twmb/franz-go/pkg/kerr"
 
 	"driftlog/internal/batch"
-	"driftlog/internal/log/lane"
 )
 
 // Some clients commit a transaction whatever has become of its batches. So such a client
@@ -29,6 +26,7 @@ func (p *Produce) LostBatch() batch.Batch {
 func (p *Produce) NoteDoomed() { p.doomed.Store(true) }
 
 // dooms reports whether an outcome takes a batch out of a transaction that its client could still commit.
+// It goes by the refusal alone. Only the coordinator knows whether that transaction is still open.
 func (p *Produce) dooms(try *Attempt, err error) bool {
 	if err == nil || !p.Transactional || p.Gets(AbortsByItself) {
 		return false
@@ -37,18 +35,17 @@ func (p *Produce) dooms(try *Attempt, err error) bool {
 	if b == nil || !b.Transactional() {
 		return false
 	}
-	switch code := kerr.TypedErrorForCode(PartitionCode(err)); code {
-	case kerr.TransactionalIDAuthorizationFailed: // the transaction is someone else's
+	switch PartitionCode(err) {
+	case CodeRetry, CodeInDoubt: // which is all that a fault can cause
 		return false
-	case kerr.InvalidProducerEpoch, kerr.InvalidTopicException: // it is over, or the batch would be gone anyway
+	case kerr.TransactionalIDAuthorizationFailed.Code: // the transaction is someone else's
 		return false
-	case kerr.UnknownProducerID:
-		return try.Append != nil && errors.Is(try.Append.Err, lane.ErrOutOfOrder)
-	case kerr.MessageTooLarge:
+	case kerr.UnknownTopicOrPartition.Code, kerr.UnknownTopicID.Code:
+		return p.Gets(DoubtInTransactions) // franz-go gives the batch up after a few of these, and its topic may be undeleted
+	case kerr.MessageTooLarge.Code:
 		return b.Count() == 1 || !p.mayBeOldJava(b)
-	default:
-		return !code.Retriable
 	}
+	return true
 }
 
 // header is nil if the client sent no whole batch.
