@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/base64"
 	"errors"
+	"iter"
 	"maps"
 	"slices"
 	"time"
@@ -32,6 +33,9 @@ func (s *Snapshot) Trash() []*Topic {
 		return cmp.Or(cmp.Compare(a.Stay.UntilMillis, b.Stay.UntilMillis), cmp.Compare(a.ID, b.ID))
 	})
 }
+
+// EachTrashed is in no order.
+func (s *Snapshot) EachTrashed() iter.Seq[*Topic] { return maps.Values(s.trash) }
 
 // Kept is [Snapshot.TopicByID] for whoever looks after events: it finds a topic in the trash too.
 func (s *Snapshot) Kept(id format.TopicID) *Topic { return cmp.Or(s.byID[id], s.trash[id]) }

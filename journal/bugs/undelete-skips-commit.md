@@ -19,3 +19,21 @@ A request for all of a group's commits, or about several groups, is a tool's, an
 
 **The cost.** A consumer that assigns itself such a partition waits until the topic is restored, purged or made again. Its client may hold back the partitions that it asked about with it.
 A question about an unknown name goes through the trash twice.
+
+## The wait stalled a consumer's other topics (narrowed)
+
+Java and librdkafka repeat the whole request if one partition is unstable, so a consumer with `assign()` read nothing for up to a day.
+
+The commit was withheld only because a new topic may take the name. But a consumer that checks leader epochs [notices that by itself](remade-topic.md), and is then no worse off than one that started just before the deletion.
+So a commit that has a leader epoch is now given to Java from 3.0, and to whoever asks by id. If the group has one in each of two deleted namesakes, it is still withheld.
+
+Java 4.4's two consumers each started beside a deleted topic and read their other one. After an undelete they read all from their commit. After the topic was made again and given 30 events they read all 30, as the classic one did behind a door.
+`TestAConsumerThatChecksLeaderEpochsIsGivenACommitInTheTrash` has the rule.
+
+| for the rest, weighed by reasoning | why not |
+|---|---|
+| Give librdkafka the commit. | Without a door it [has no epochs](../librdkafka-deadlock.md), and would skip a new topic's first events. Behind one it may be safe, and that is left to try. |
+| Give an epoch to a commit that has none. | An epoch that ended before the offset makes the client take the log for cut. Only the partition knows the right one, and it answers nothing from the trash. |
+| Leave the partition out of the reply, or give offset 0. | The first is "no commit". The second is untrue, and out of range after retention, so both end in a reset. |
+
+That rest is open, as `waits-for-the-trash`.

@@ -15,7 +15,6 @@ import (
 	"driftlog/internal/coordinator/shard"
 	"driftlog/internal/format"
 	"driftlog/internal/kafka/compat"
-	"driftlog/internal/kafka/wire"
 )
 
 const (
@@ -74,9 +73,9 @@ func (s *Server) offsetFetch(ctx context.Context, req *kmsg.OffsetFetchRequest) 
 	// Sarama and aiokafka ask about one partition after another as they start. A monitor may too, and is in no hurry.
 	serial := c.committing.begin(s.now()) && c.client.IsMember() && len(groups) == 1
 	c.client.BeginOffsetFetch(s.now())
-	commits, names, errs := s.fetchCommits(ctx, groups, byID, req.RequireStable, serial)
-	if len(groups) == 1 && groups[0].Topics != nil && !byID {
-		errs[0] = cmp.Or(errs[0], s.withholdTrashed(commits[0], req.Version))
+	commits, topics, errs := s.fetchCommits(ctx, groups, byID, req.RequireStable, serial)
+	if len(groups) == 1 {
+		errs[0] = cmp.Or(errs[0], topics[0].withholdTrashed(commits[0], req.Version, byID || c.client.ChecksCommittedEpochs(req.Version)))
 	}
 	refused := slices.ContainsFunc(errs, func(err error) bool { return kerr.IsRetriable(kerr.ErrorForCode(compat.GroupCode(err))) })
 	unstable := len(groups) == 1 && slices.ContainsFunc(commits[0], func(commit group.Commit) bool { return commit.Unstable })
@@ -89,7 +88,7 @@ func (s *Server) offsetFetch(ctx context.Context, req *kmsg.OffsetFetchRequest) 
 			if errs[i] == nil && asked.Topics == nil {
 				outcomes[i].Topics = s.allCommits(callerOf(ctx), commits[i])
 			} else if errs[i] == nil {
-				outcomes[i].Topics = s.askedCommits(callerOf(ctx), asked, byID, commits[i], names)
+				outcomes[i].Topics = askedCommits(callerOf(ctx), asked, topics[i], commits[i])
 			}
 			if clientID != format.ImporterClientID {
 				hideImportMarks(outcomes[i].Topics)
@@ -105,52 +104,40 @@ func (s *Server) offsetFetch(ctx context.Context, req *kmsg.OffsetFetchRequest) 
 
 // fetchCommits must read the catalog, or a name could bring the commits of a topic that has been
 // deleted and made again. It asks the coordinator meanwhile, and again only if a name has moved.
-func (s *Server) fetchCommits(ctx context.Context, groups []askedGroup, byID, stable, serial bool) (commits [][]group.Commit, names topicNames, errs []error) {
-	caller := callerOf(ctx)
-	if len(groups) == 1 && !byID { // as a consumer asks
-		names = topicNames{}
-	}
+func (s *Server) fetchCommits(ctx context.Context, groups []askedGroup, byID, stable, serial bool) (commits [][]group.Commit, topics []askedTopics, errs []error) {
+	caller, inTrash := callerOf(ctx), len(groups) == 1 // as a consumer asks
 	requests := make([]group.FetchRequest, len(groups))
 	pending := make([]shard.Pending[[]group.Commit], len(groups))
 	for i, asked := range groups {
-		requests[i] = s.commitsRequest(asked, byID, stable, names)
+		requests[i] = commitsRequest(asked, s.findAsked(asked, byID, inTrash), stable)
 		requests[i].Serial = serial
 		pending[i] = ifAllowed(caller, auth.Describe, asked.Group, callOf(ctx).groups().Fetch, requests[i])
 	}
 	refreshErr := s.backend.Topics.RefreshTopics(ctx)
 
-	commits, errs = make([][]group.Commit, len(groups)), make([]error, len(groups))
+	commits, topics, errs = make([][]group.Commit, len(groups)), make([]askedTopics, len(groups)), make([]error, len(groups))
 	for i, asked := range groups {
-		if again := s.commitsRequest(asked, byID, stable, names); !slices.Equal(again.Partitions, requests[i].Partitions) {
+		topics[i] = s.findAsked(asked, byID, inTrash)
+		if again := commitsRequest(asked, topics[i], stable); !slices.Equal(again.Partitions, requests[i].Partitions) {
 			pending[i] = ifAllowed(caller, auth.Describe, asked.Group, callOf(ctx).groups().Fetch, again)
 		}
 		commits[i], errs[i] = pending[i].Wait(ctx)
 		errs[i] = cmp.Or(errs[i], refreshErr)
 	}
-	return commits, names, errs
+	return commits, topics, errs
 }
 
-// commitsRequest looks in the trash too, and fills in names, unless that is nil.
-func (s *Server) commitsRequest(asked askedGroup, byID, stable bool, names topicNames) group.FetchRequest {
+func commitsRequest(asked askedGroup, topics askedTopics, stable bool) group.FetchRequest {
 	fetch := group.FetchRequest{
 		Group: asked.Group, From: identity(orEmpty(asked.MemberID), nil, asked.MemberEpoch), All: asked.Topics == nil, Stable: stable,
+		Partitions: topics.trashedPartitions(asked),
 	}
-	var unknown []kmsg.OffsetFetchRequestGroupTopic
-	for _, t := range asked.Topics {
-		topic := s.cachedTopic(wire.TopicRef{Name: t.Topic, ID: t.TopicID, ByID: byID})
-		if topic == nil {
-			unknown = append(unknown, t)
-			continue
+	for i, t := range asked.Topics {
+		if topic := topics.live[i]; topic != nil {
+			for _, index := range t.Partitions {
+				fetch.Partitions = append(fetch.Partitions, format.Partition{Topic: topic.ID, Index: index})
+			}
 		}
-		if names != nil {
-			names[topic.ID] = t.Topic
-		}
-		for _, index := range t.Partitions {
-			fetch.Partitions = append(fetch.Partitions, format.Partition{Topic: topic.ID, Index: index})
-		}
-	}
-	if names != nil {
-		fetch.Partitions = append(fetch.Partitions, s.trashedPartitions(unknown, names)...)
 	}
 	slices.SortFunc(fetch.Partitions, format.Partition.Compare)
 	fetch.Partitions = slices.Compact(fetch.Partitions) // or an owner would send its deputy a copy of the commit for each repeat
@@ -174,34 +161,33 @@ func (s *Server) allCommits(caller *auth.Session, commits []group.Commit) (topic
 }
 
 // askedCommits gives an unknown name no commits and no error, as Kafka does, unless the group has one in the trash.
-func (s *Server) askedCommits(caller *auth.Session, asked askedGroup, byID bool, commits []group.Commit, names topicNames) (topics []fetchedTopic) {
-	found, committedIn := make(map[format.Partition]group.Commit, len(commits)), names.partitionsOf(commits)
+func askedCommits(caller *auth.Session, asked askedGroup, known askedTopics, commits []group.Commit) (topics []fetchedTopic) {
+	found, inTrash := make(map[format.Partition]group.Commit, len(commits)), known.trashedCommits(commits)
 	for _, commit := range commits {
 		found[commit.Partition] = commit
 	}
 	told := map[format.Partition]bool{} // see withoutRepeats
-	for _, t := range asked.Topics {
-		ref := wire.TopicRef{Name: t.Topic, ID: t.TopicID, ByID: byID}
-		topic := s.cachedTopic(ref)
+	for i, t := range asked.Topics {
+		ref, live := known.refOf(t), known.live[i]
+		topic := cmp.Or(live, known.byTrashedID[ref])
 		denied := denies(caller, auth.Describe, ref, topic)
 		outcome := fetchedTopic{Topic: t.Topic, TopicID: t.TopicID}
 		for _, index := range t.Partitions {
+			commit, has := inTrash[askedPartition{ref, index}]
+			if live != nil {
+				commit, has = found[format.Partition{Topic: live.ID, Index: index}]
+			}
 			fetched := fetchedCommit(index, noCommit)
-			if denied {
+			switch {
+			case denied:
 				caller.Authorize(auth.Describe, auth.Topic(foundTopic{ref: ref, topic: topic}.name())) // for its record
 				fetched.ErrorCode = codeTopicDenied
-			} else if topic != nil {
-				p := format.Partition{Topic: topic.ID, Index: index}
-				if told[p] {
-					continue
-				}
-				if commit, ok := found[p]; ok {
-					fetched, told[p] = fetchedCommit(index, commit), true
-				}
-			} else if byID {
+			case has && told[commit.Partition]:
+				continue
+			case has:
+				fetched, told[commit.Partition] = fetchedCommit(index, commit), true
+			case topic == nil && ref.ByID:
 				fetched.ErrorCode = kerr.UnknownTopicID.Code
-			} else if committedIn()[namedPartition{t.Topic, index}] {
-				fetched.ErrorCode = kerr.UnstableOffsetCommit.Code
 			}
 			outcome.Partitions = append(outcome.Partitions, fetched)
 		}

@@ -8,12 +8,15 @@ import (
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"driftlog/internal/auth"
+	"driftlog/internal/catalog"
 	"driftlog/internal/format"
 	"driftlog/internal/kafka/compat"
 )
 
 // Trash has the topics that are deleted and not yet purged. Its changes return as those of [Admin] do.
 type Trash interface {
+	// Snapshot has the trash and the other topics at one moment. It does not wait.
+	Snapshot() *catalog.Snapshot
 	ListTrash(wanted func(name string) bool) ([]format.TrashedTopic, error)
 	RestoreTopic(ctx context.Context, id format.TopicID, name string) error
 	PurgeTopic(ctx context.Context, id format.TopicID) error

@@ -25,6 +25,12 @@ func (c *Conn) PositionEpoch(leaderEpoch int32) int32 {
 	return leaderEpoch
 }
 
+// ChecksCommittedEpochs is true of Java from 3.0, by its version of OffsetFetch. Given a commit with a leader epoch, it notices a topic that has taken the name.
+func (c *Conn) ChecksCommittedEpochs(version int16) bool {
+	const versionOfJava3 = 8
+	return version >= versionOfJava3 && c.Gets(DeletedTopicCommits)
+}
+
 // hidesCommittedEpochs is true if the commits of named partitions may be where a librdkafka consumer is about to start. Its
 // consumers ask for stable offsets unless they read uncommitted, and its admin client does not. A program that commits
 // epochs of its own has positions with epochs anyway, and expects them back.

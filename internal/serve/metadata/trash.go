@@ -80,6 +80,9 @@ func (a *Admin) unlessMade(ctx context.Context, err error) error {
 	return err
 }
 
+// Snapshot is the catalog as this node knows it.
+func (a *Admin) Snapshot() *catalog.Snapshot { return a.Catalog.Snapshot() }
+
 // ListTrash is [catalog.Snapshot.ListTrash], or else says that the cluster can have none yet.
 func (a *Admin) ListTrash(wanted func(name string) bool) ([]format.TrashedTopic, error) {
 	s := a.Catalog.Snapshot()
