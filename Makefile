@@ -110,14 +110,21 @@ quick-untimed:
 docs: ## Rewrite the reference pages that are generated from the code
 	REWRITE_DOCS=1 go test -count=1 -run 'PageIsCurrent$$' ./cmd/driftlog ./internal/catalog ./internal/kafka/api ./internal/kafka/compat ./test/docs ./test/known
 
+RUFF_VERSION := 0.17.9
+RUFF := .cache/ruff-$(RUFF_VERSION)/bin/ruff
+
+$(RUFF):
+	python3 -m venv .cache/ruff-$(RUFF_VERSION) && $(@D)/pip install --quiet --disable-pip-version-check ruff==$(RUFF_VERSION)
+
 .PHONY: check
-check: ## Check formatting, vet, staticcheck, shellcheck and that go.mod is tidy (needs shellcheck)
+check: $(RUFF) ## Check formatting, vet, staticcheck, shellcheck, ruff and that go.mod is tidy (needs shellcheck and Python)
 	@unformatted=$$(git ls-files -z '*.go' | xargs -0 gofmt -l); \
 		[ -z "$$unformatted" ] || { echo "run gofmt -w on:" $$unformatted; exit 1; }
 	go vet -tags '$(TAGS)' ./...
 	go run $(STATICCHECK) -tags '$(TAGS)' ./...
 	go mod tidy -diff
 	git grep -nE '^#!.*[/ ](ba)?sh$$' | awk -F : '$$2 == 1 { print $$1 }' | xargs shellcheck
+	git ls-files -z '*.py' | xargs -0 $(RUFF) check --no-cache
 	cd test/clients/drivers/go && go vet . && go run $(STATICCHECK) . && go mod tidy -diff
 
 .PHONY: fuzz
@@ -240,6 +247,21 @@ scale: $(FIRST_DRIFTLOG)
 test-upgrade: $(FIRST_DRIFTLOG) $(OUTDATED_DRIFTLOG) $(UNVETTED_DRIFTLOG) $(OLD_DRIFTLOG) ## Upgrade and roll back a cluster under load, and raise buckets of format 1 (needs git history)
 	FIRST_DRIFTLOG=$(FIRST_DRIFTLOG) OUTDATED_DRIFTLOG=$(OUTDATED_DRIFTLOG) UNVETTED_DRIFTLOG=$(UNVETTED_DRIFTLOG) OLD_DRIFTLOG=$(OLD_DRIFTLOG) \
 		go test -tags upgrade -count 1 -v -run TestUpgrade ./test/e2e
+
+CASES := $(CURDIR)/.cache/cases
+
+# The scripts reach no registry, so what they need is fetched here.
+$(CASES)/installed: test/cases/requirements.txt test/cases/pom.xml
+	rm -rf $(@D) && python3 -m venv $(@D)
+	$(@D)/bin/pip install --quiet --disable-pip-version-check --requirement test/cases/requirements.txt
+	mvn --batch-mode --quiet --file test/cases/pom.xml dependency:copy-dependencies -DoutputDirectory=$(@D)/jars
+	cd $(@D) && go mod init reader && go get github.com/IBM/sarama@v1.62.0
+	touch $@
+
+.PHONY: cases
+cases: build $(CASES)/installed $(KAFKA_LIBS) $(OLD_DRIFTLOG) ## Show the open bugs that have only a script, or those that match RUN (needs root, Java 17, Maven, Python, Node.js, nft, tc)
+	PATH="$(CASES)/bin:$$PATH" BINARY=$(CURDIR)/driftlog OLD_BINARY=$(OLD_DRIFTLOG) KAFKA_LIBS=$(abspath $(KAFKA_LIBS)) KAFKA_APPS=$(CASES)/jars \
+		go test -C test/cases -tags cases -count 1 -parallel $$((1 + $(CORES) / 2)) -timeout 3h -run '/($(value RUN))'
 
 .PHONY: test-zombies
 test-zombies: ## Pause an owner at every step of packing, cleaning, retention and collection

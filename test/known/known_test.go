@@ -1,6 +1,7 @@
 package known
 
 import (
+	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -23,6 +24,8 @@ func TestEachOpenBugHasATestThatCanShowIt(t *testing.T) {
 			text, err := os.ReadFile(path)
 			sources.Write(text)
 			return err
+		case filepath.Dir(path) == filepath.Join(root, "test/cases"): // a script is named for its bug
+			fmt.Fprintf(&sources, "%q", strings.ReplaceAll(strings.TrimSuffix(entry.Name(), ".py"), "_", "-"))
 		}
 		return nil
 	})

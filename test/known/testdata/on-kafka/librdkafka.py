@@ -1,7 +1,12 @@
 """Idempotent librdkafka, behind a relay that holds one answer in four past the client's timeout."""
-import socket, struct, threading, time
+import socket
+import struct
+import threading
+import time
+
 from confluent_kafka import Producer, libversion
 from confluent_kafka.admin import AdminClient, NewTopic
+
 
 def requests(client, broker):
     while data := client.recv(65536):

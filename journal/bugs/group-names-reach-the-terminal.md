@@ -1,0 +1,17 @@
+# group-names-reach-the-terminal
+
+**Open.** No fix has been tried. The cause below is from reading.
+
+**Found by** an independent test with real processes.
+
+**How it showed.** A user who may only read groups with its own prefix puts line breaks and terminal escapes in its group.id and client.id. "driftlog status",
+"group list" and "group describe" print them as they are. So the operator sees a row for a group that does not exist, and the terminal obeys the
+escapes, which can erase other groups' rows. "driftlog clients", "driftlog audit" and the list of doors quote such text.
+
+**Promise.** none is numbered. The code's own rule is to quote "text that could pass for several fields, or act on a terminal" (cmd/driftlog/audit.go, word).
+
+**Cause:** groupListCommand and groupDescription.print in cmd/driftlog/group.go, and the groups' table in status.go, do not use word; nor does cli.WriteTable.
+
+**Without the trigger.** CONTROL=1 uses plain names, and passes. Needs the Python package confluent-kafka.
+
+**Test.** `make cases RUN=group-names-reach-the-terminal` runs `test/cases/group_names_reach_the_terminal.py`, and expects it to fail.
