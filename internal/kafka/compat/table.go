@@ -134,9 +134,9 @@ var table = []workaround{
 	{
 		name: "deleted-topic-commits", member: DeletedTopicCommits, affects: []releases{java.all()},
 		problem: "Before a rebalance, a member repeats its commit for a deleted topic for 5 minutes. A classic one reads none of its other topics meanwhile. Nor does a consumer that is told to ask again for a commit in the trash.",
-		remedy:  "Such a partition gets UNKNOWN_TOPIC_OR_PARTITION, or REBALANCE_IN_PROGRESS while a classic member's assignment is out of date, and the member goes on. The commit's other partitions are stored. " +
+		remedy: "Such a partition gets UNKNOWN_TOPIC_OR_PARTITION, or REBALANCE_IN_PROGRESS while a classic member's assignment is out of date, and the member goes on. The commit's other partitions are stored. " +
 			"From 3.0, a consumer is given a commit in the trash if that has a leader epoch, by which it would notice a new topic of that name.",
-		code:    "kafka/compat/groups.go", journal: "bugs/deleted-topic-stall.md",
+		code: "kafka/compat/groups.go", journal: "bugs/deleted-topic-stall.md",
 	},
 	{
 		name: "listed-once", member: ListedOnce, affects: []releases{java.all()},
