@@ -3,6 +3,7 @@
 package virtual_test
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"net"
@@ -14,6 +15,8 @@ import (
 	"github.com/twmb/franz-go/pkg/kgo"
 	"github.com/twmb/franz-go/pkg/kmsg"
 
+	"driftlog/internal/format"
+	"driftlog/internal/store"
 	"driftlog/test/virtual"
 )
 
@@ -80,4 +83,58 @@ func TestAnEventIsReadableWithinTwoSecondsThoughOwnersFreezeInTurn(t *testing.T)
 			})
 		})
 	}
+}
+
+// heartbeatsOf collects so many of a node's, with every node kept on alert.
+func heartbeatsOf(t *testing.T, c *virtual.Cluster, n *virtual.Node, count int) (key string, objects [][]byte) {
+	t.Helper()
+	if err := c.Store.Objects.Put(t.Context(), format.KnockKey, [][]byte{format.EncodeKnock(format.NewNonce())}); err != nil {
+		t.Fatal(err)
+	}
+	c.Await("the node has written its heartbeats", func() bool {
+		listed, _ := c.Store.Objects.List(t.Context(), format.HeartbeatsPrefix, "", store.MaxListKeys) // a list in memory cannot fail
+		for _, o := range listed {
+			object, _ := c.Store.Objects.Get(t.Context(), o.Key, store.Range{})
+			known := slices.ContainsFunc(objects, func(other []byte) bool { return bytes.Equal(other, object) })
+			if h, err := format.DecodeHeartbeat(object); err == nil && h.Statement.Address() == n.Address && !known {
+				key, objects = o.Key, append(objects, object)
+			}
+		}
+		return len(objects) > count
+	})
+	return key, objects[:count]
+}
+
+// The store had failed those puts, and applies them all the same.
+func TestAnEventIsReadableWithinTwoSecondsThoughItsDeadOwnersHeartbeatsLandLate(t *testing.T) {
+	virtual.Run(t, func(t *testing.T, c *virtual.Cluster) {
+		c.Start(3, shapes["three-lanes"])
+		c.CreateTopic(orders, spread)
+		time.Sleep(5 * time.Second)
+		owner := c.Owner(orders, 0)
+		key, late := heartbeatsOf(t, c, owner, 12)
+		appendToEach(t, placingProducer(c), orders, 1, "", nil)
+
+		acked := time.Now()
+		owner.Kill()
+		c.Store.Fault(func(r virtual.Request, fate *virtual.Fate) {
+			if r.Op == store.Put || r.Op == store.Claim {
+				fate.Err = virtual.ErrInternal
+			}
+		})
+		go func() {
+			for _, object := range late {
+				time.Sleep(250 * time.Millisecond)
+				_ = c.Store.Objects.Put(t.Context(), key, [][]byte{object}) // which fails only once the test has ended
+			}
+		}()
+		c.Await("the event is read", func() bool {
+			ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+			defer cancel()
+			return readsFirstEvent(ctx, c, c.Nodes()[0])
+		})
+		if took := time.Since(acked); took > 2*time.Second {
+			t.Errorf("it was read after %v", took)
+		}
+	})
 }

@@ -63,7 +63,7 @@ func (t *Table) seekAll() {
 // lost is for a node that has just gone out of reach. One that is cut off alone watches
 // only its neighbours' lanes at first: see [Table.Lonely].
 func (t *Table) lost(n *Node) {
-	n.adjacent = slices.Contains(n.Hears, t.self)
+	n.adjacent, n.lostVersion = slices.Contains(n.Hears, t.self), n.Version
 	n.former = slices.SortedFunc(slices.Values(n.Hears), func(a, b format.NodeID) int {
 		return cmp.Compare(format.Mix(a, n.ID), format.Mix(b, n.ID))
 	})

@@ -107,10 +107,12 @@ type Node struct {
 	// former were its neighbours then, in the order in which they look out for it. ours says that this node does.
 	former []format.NodeID
 	ours   bool
+	// lostVersion is that of its statement then.
+	lostVersion uint64
 
 	// The rest is from its heartbeats in the store, read while it is not reachable.
-	beat    uint64
-	beats   int // how many different ones, each within beatLife of the last
+	beat    uint64 // the highest
+	beats   int    // how many new ones, each within beatLife of the last
 	beatAt  time.Duration
 	serving bool
 	// readyAt is the first of those since which all have said that it is ready.

@@ -21,7 +21,7 @@ import (
 // the owners time to notice before it believes a stalled chain.
 
 const (
-	// beatsToProveLife is how many different heartbeats show a node to be alive. One that
+	// beatsToProveLife is how many heartbeats, each newer than the last, show a node to be alive. One that
 	// has just died can show two: its last, and one that was in flight.
 	beatsToProveLife = 3
 )
@@ -57,10 +57,12 @@ func (t *Table) ReadHeartbeat(h format.Heartbeat) (news bool) {
 	heardUs := t.nodes[h.Statement.ID] != nil && slices.Contains(t.nodes[h.Statement.ID].Hears, t.self)
 	news = t.learn(h.Statement)
 	n := t.nodes[h.Statement.ID]
-	if n.Reachable || h.Beat == n.beat && n.beats > 0 {
+	// A put that failed may land at any time, and replace a newer heartbeat. So a change alone is no sign of life.
+	newer := h.Beat > n.beat && h.Statement.Version >= n.lostVersion
+	if n.Reachable || !newer && n.beats > 0 {
 		return news
 	}
-	if h.Beat != n.beat {
+	if newer {
 		n.seen = t.now
 	}
 	if n.beats > 0 {
@@ -73,7 +75,7 @@ func (t *Table) ReadHeartbeat(h format.Heartbeat) (news bool) {
 	if n.beats == 0 || n.Condition != format.Ready {
 		n.readyAt = t.now
 	}
-	n.beat, n.beatAt, n.serving = h.Beat, t.now, h.Serving
+	n.beat, n.beatAt, n.serving = max(n.beat, h.Beat), t.now, h.Serving
 	if heardUs && !slices.Contains(n.Hears, t.self) {
 		// It has noticed losing us, so it outlived the link, and more beats would prove no more.
 		n.beats = beatsToProveLife
