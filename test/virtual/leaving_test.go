@@ -54,3 +54,23 @@ func TestAStoppingCoordinatorRefusesNoLeave(t *testing.T) {
 		}
 	})
 }
+
+// The rest of its two seconds is for a machine that stalls, and for the exit itself.
+func TestAStoppingNodeWaitsForASlowStoreForASecondAndAHalf(t *testing.T) {
+	for _, latency := range []time.Duration{600 * time.Millisecond, time.Second, time.Minute} {
+		t.Run(fmt.Sprint(latency), func(t *testing.T) {
+			virtual.Run(t, func(t *testing.T, c *virtual.Cluster) {
+				c.Start(3, shapes["three-lanes"])
+				c.CreateTopic(orders, spread)
+				keepAppending(t, c, spread)
+				time.Sleep(3 * time.Second)
+				owner := c.Owner(orders, 0)
+				c.Store.Fault(func(_ virtual.Request, fate *virtual.Fate) { fate.Latency = latency })
+				began := time.Now()
+				if owner.Stop(); time.Since(began) > 1510*time.Millisecond {
+					t.Errorf("it exited after %v", time.Since(began))
+				}
+			})
+		})
+	}
+}
