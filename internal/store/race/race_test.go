@@ -16,6 +16,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"driftlog/internal/sleep"
 	"driftlog/internal/store"
 	"driftlog/internal/store/driver"
 	"driftlog/internal/store/race"
@@ -241,6 +242,54 @@ func TestAnUnsafeStoreIsFoundOutThoughItThrottles(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
 		defer cancel()
 		if _, err := race.Alone(ctx, rateLimited{looksFirst{driver.NewMemory()}, rate.NewLimiter(10, 2)}); !errors.As(err, new(*race.Unsafe)) {
+			t.Errorf("the verdict is %v", err)
+		}
+	})
+}
+
+// newestFirst is looksFirst on a server that is behind: it comes to one request at a time, and takes the last that has arrived.
+type newestFirst struct {
+	store.Bucket
+	mu      sync.Mutex
+	waiting []chan struct{}
+}
+
+func (b *newestFirst) serve(ctx context.Context) {
+	for sleep.For(ctx, 40*time.Millisecond) {
+		b.mu.Lock()
+		if last := len(b.waiting) - 1; last >= 0 {
+			close(b.waiting[last])
+			b.waiting = b.waiting[:last]
+		}
+		b.mu.Unlock()
+	}
+}
+
+func (b *newestFirst) Get(ctx context.Context, key string, r store.Range) ([]byte, error) {
+	turn := make(chan struct{})
+	b.mu.Lock()
+	b.waiting = append(b.waiting, turn)
+	b.mu.Unlock()
+	select {
+	case <-turn:
+		return b.Bucket.Get(ctx, key, r)
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+}
+
+// PutIfAbsent lets the client send all that it will, as the kernel's buffers do, while the request is still unread.
+func (b *newestFirst) PutIfAbsent(ctx context.Context, key string, body [][]byte) error {
+	sent := make(chan error, 1)
+	go func() { sent <- store.AwaitRelease(ctx) }()
+	return looksFirst{b}.PutIfAbsent(store.WithHold(ctx, func() error { return <-sent }), key, body)
+}
+
+func TestAnUnsafeStoreIsFoundOutThoughItTakesTheNewestRequestsFirst(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		bucket := &newestFirst{Bucket: driver.NewMemory()}
+		go bucket.serve(t.Context())
+		if _, err := race.Alone(t.Context(), bucket); !errors.As(err, new(*race.Unsafe)) {
 			t.Errorf("the verdict is %v", err)
 		}
 	})
