@@ -1,6 +1,6 @@
 # A node whose large puts failed was ready between silences
 
-**This bug is open, as `ready-between-silences`.** Nothing is lost.
+Nothing was lost.
 
 **How it showed.** `make chaos-fresh` with seed 647097276 broke "served within 10 s when segments never land" and "not ready while segments never land". Time decides nothing in that run, so it passed.
 For 15 s, one node's puts of over a packet were reset, its heartbeat among them. It was storeless after 0.85 s, and lost its lane 0.44 s later. It then became ready three times, 5 s apart, the last just as the fault ended.
@@ -10,11 +10,15 @@ As a rule a heartbeat or an empty segment lands in this fault, so the node keeps
 
 The log does not say which small writes ended the silences in that run. In the test it is the claim of a block of producer ids.
 
-**The test** is `TestANodeThatHasLostItsLaneInASilenceIsNotReadyWhileItsLargePutsFail`, with whole nodes in virtual time. No fault run has an excuse for this bug, so `make chaos` fails if it meets it.
+**The test** is `TestANodeThatHasLostItsLaneInASilenceIsNotReadyWhileItsLargePutsFail`, with whole nodes in virtual time. Those in [debt_test.go](../../internal/cluster/debt_test.go) have the rule alone.
 
-## A fix that was not merged
+## The fix
 
-[The patch](../patches/ready-between-silences.patch) has a node that loses a lane with a segment waiting, in a silence that its neighbours have witnessed, stay stuck until one probe passes. The test then passes, and so did 300 seeds of the simulator.
+A node that loses a lane with a segment waiting, in a silence that its neighbours have witnessed, stays stuck until one probe passes ([debt.go](../../internal/cluster/fitness/debt.go)).
 
-It also changes every ordinary cut from the store that costs a busy lane: the node goes from storeless to stuck, and is back 0.30 to 0.75 s later (four cuts, one seed). It had run in no real process, and only 76 of the 200 tests in virtual time had ended, none with a failure.
-The node could still flap if no segment was waiting. That was too little evidence for a change to a common failure, made for a rare one.
+The first version was left unmerged for a round, because it also changed every ordinary cut from the store that costs a busy lane: the node was back 0.30 to 0.75 s later (four cuts, one seed).
+Now a node owes nothing if its reads have been silent for 3 s too. That is a plain cut, and it ends as it did before.
+
+**The cost.** After a cut of under about 4 s, or a time in which only its writes failed, such a node is back one probe later.
+
+**What is left.** The node can still flap if no segment was waiting when it lost its lane, or if all its reads failed for a while too.

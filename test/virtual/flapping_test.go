@@ -12,7 +12,6 @@ import (
 
 	"driftlog/internal/format"
 	"driftlog/internal/store"
-	"driftlog/test/known"
 	"driftlog/test/virtual"
 )
 
@@ -20,7 +19,6 @@ import (
 func TestANodeThatHasLostItsLaneInASilenceIsNotReadyWhileItsLargePutsFail(t *testing.T) {
 	virtual.Run(t, func(t *testing.T, c *virtual.Cluster) {
 		const onePacket, promised, lasting = 1400, 5 * time.Second, 15 * time.Second
-		known.Expect(t, "ready-between-silences")
 		c.Start(3, shapes["three-lanes"])
 		c.CreateTopic(orders, spread)
 		keepAppending(t, c, spread, kgo.DisableIdempotentWrite())
@@ -42,8 +40,7 @@ func TestANodeThatHasLostItsLaneInASilenceIsNotReadyWhileItsLargePutsFail(t *tes
 		}
 		for ; time.Since(began) < lasting; time.Sleep(100 * time.Millisecond) {
 			if victim.Ready() {
-				known.Shows(t, "ready-between-silences", "it passes /readyz %v into the fault", time.Since(began))
-				break
+				t.Fatalf("it passes /readyz %v into the fault", time.Since(began))
 			}
 		}
 		heal()

@@ -13,6 +13,7 @@
 //
 // A node that alone is refused a pack is stuck too, for as long as that lasts, if the cluster can spare it.
 // The first ends with any answer, unless the answers stay as late: then the node is slow at once.
+// If it has lost a lane meanwhile with a segment still waiting, and its reads were answered, it is stuck from that answer until it passes a probe.
 // The next two end when the node passes the probe that its neighbours did, after a wait that doubles with each relapse.
 // While no neighbour is fit, a node serves as well as it can.
 //
@@ -20,6 +21,7 @@
 //
 //	judge.go    when a spell begins and ends
 //	far.go      whether a silence has only turned into late answers
+//	debt.go     what a node must show after a silence that cost it a lane
 //	delays.go   whether a node is late
 //	decline.go  whether a late owner has got worse, or its work has grown
 //	crowding.go what is forgiven when all are short of processor

@@ -121,6 +121,7 @@ type Judge struct {
 	lag       time.Duration
 	storeless bool
 	farness   farness
+	debt      debt
 	recovery  recovery
 	crowding  crowding
 	window    window
@@ -172,19 +173,20 @@ func (j *Judge) Tick(now time.Duration, work Work, company Company) {
 	} else if j.signs.Late && now-j.accompaniedAt < j.length(store.GiveUp) {
 		company = j.company // a late node loses its links again and again
 	}
-	earlier := j.work.Store
+	earlier := j.work
 	j.now, j.work, j.company = now, work, company
 	j.lag = min(work.Undecided, j.lag+work.Awake)
 	j.observeProbe()
-	j.observeSilence(earlier)
-	j.observeRecovery(earlier)
+	j.observeSilence(earlier.Store)
+	j.observeDebt(earlier)
+	j.observeRecovery(earlier.Store)
 	j.observeDelays()
 	j.observeSeat()
 	j.observeVisits()
 
 	switch s := j.spell; {
 	case s.condition != format.Stuck && j.condition() == format.Ready && j.stuck():
-		j.beginSpell(format.Stuck, leastStuck, min(max(work.UndecidedBytes, minProbeBytes), partBytes))
+		j.beginSpell(format.Stuck, leastStuck, segmentProof(work))
 	case s == spell{} && work.Refused && len(company.Neighbours) > 0 && company.Slow+company.Stuck < j.quota():
 		j.beginSpell(format.Stuck, leastStuck, minProbeBytes)
 		j.spell.refused = true
@@ -205,7 +207,7 @@ func (j *Judge) Tick(now time.Duration, work Work, company Company) {
 	if j.spell != (spell{}) || j.arrears > lateWeight {
 		j.doubtedUntil = now + forgiveAfter
 	}
-	j.signs.Unfit, j.signs.Strained, j.signs.Asks = j.spell != spell{}, j.strained(), j.asks()
+	j.signs.Unfit, j.signs.Strained, j.signs.Asks = j.spell != spell{} || j.debt.due, j.strained(), j.asks()
 	j.signs.Shown, j.signs.ShownAgo = j.shown()
 }
 
@@ -278,6 +280,9 @@ func (j *Judge) quota() int { return max(1, j.company.Nodes/slowShare) }
 
 // condition allows for more nodes than the quota having fallen at the same moment.
 func (j *Judge) condition() format.Condition {
+	if j.debt.due && len(j.company.Neighbours) > 0 {
+		return format.Stuck
+	}
 	if j.spell == (spell{}) || len(j.company.Neighbours) == 0 || j.spell.condition == format.Slow && j.company.SlowAhead >= j.quota() {
 		return format.Ready
 	}
@@ -289,7 +294,7 @@ func (j *Judge) Verdict() Verdict {
 	v := &j.visits
 	unvisited := v.absent && j.someVisited(func(Neighbour) bool { return true })
 	return Verdict{
-		Condition: j.condition(), Lag: j.lag, Stuck: j.lag >= j.length(store.GiveUp) || j.spell.condition == format.Stuck,
+		Condition: j.condition(), Lag: j.lag, Stuck: j.lag >= j.length(store.GiveUp) || j.spell.condition == format.Stuck || j.debt.due,
 		Silent: j.silent(), Refusing: j.work.Store.Silence > refuseAfter, Storeless: j.storeless, Witnessed: j.storeless && j.farness.watching, Far: j.spell.far,
 		Behind: j.strained() || j.silent(), Outpaced: j.outpaced(), Relieves: j.relieves,
 		Delays: j.signs.Delays, Probe: j.wantedProbe(), DropProbe: j.probeFailed(),

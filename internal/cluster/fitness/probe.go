@@ -128,6 +128,8 @@ func (j *Judge) neededProbe() (probe Probe) {
 		return Probe{s.proof, s.condition == format.Slow, starved}
 	case s != spell{}:
 		return Probe{}
+	case j.debt.due:
+		return Probe{Bytes: j.debt.bytes}
 	case j.readsHang():
 		return Probe{Bytes: minProbeBytes}
 	case j.doubtsPuts():
