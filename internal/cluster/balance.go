@@ -15,7 +15,7 @@ import (
 // settleTime is how long a node must have been reachable to be given any work that has an owner.
 const settleTime = time.Second
 
-// farPatience is how long a hand-over waits for a receiver whose store is slow. Only with a lane can that be found unfit, and passed over.
+// farPatience is how long a hand-over or a move waits for a receiver whose store is slow. Only with work can that be found unfit, and passed over.
 const farPatience = 10 * time.Second
 
 // A balance is this node's part in spreading the work.
@@ -25,7 +25,8 @@ type balance struct {
 	placement.Orders
 	// receivers are the nodes that it is handing lanes to.
 	receivers []*presence.Node
-	putOff    placement.Lasting
+	// putOff and shedPutOff are since when a hand-over, and a move, have waited for their receivers.
+	putOff, shedPutOff placement.Lasting
 }
 
 func (c *Core) settings() placement.Settings {
@@ -81,9 +82,12 @@ func (c *Core) judgeCapacity() {
 func (c *Core) rebalance() {
 	b := &c.balance
 	b.Orders, b.receivers = b.planner.Plan(c.snapshot()), nil
-	toFar := func(order placement.HandOver) bool {
-		return c.links.Signs(order.To).FartherFromStore(c.local.Store.Latency)
+	far := func(id format.NodeID) bool { return c.links.Signs(id).FartherFromStore(c.local.Store.Latency) }
+	shedsToFar := slices.ContainsFunc(b.Shed.To, func(to format.LaneID) bool { return far(c.lane(to).owner) })
+	if !b.shedPutOff.Has(shedsToFar, c.now, farPatience) && shedsToFar {
+		b.Shed = placement.Shed{}
 	}
+	toFar := func(order placement.HandOver) bool { return far(order.To) }
 	waited := b.putOff.Has(slices.ContainsFunc(b.HandOvers, toFar), c.now, farPatience)
 	for _, order := range b.HandOvers {
 		c.handOver(c.claims[order.Lane], c.nodes.Node(order.To), toFar(order) && !waited)

@@ -521,3 +521,22 @@ func TestAMildImbalanceMustLastAndASevereOneNeedNot(t *testing.T) {
 		}
 	}
 }
+
+// The lanes are there already, and empty, so no hand-over comes first.
+func TestAMoveWaitsAWhileForANodeWhoseStoreIsSlow(t *testing.T) {
+	n := newLoaded(t, 2, zipf(64))
+	for _, later := range []struct{ latency, within time.Duration }{{0, 3 * time.Second}, {time.Second, farPatience}} {
+		n.total = 2
+		n.pass(10 * time.Second)
+		n.total = 0.1
+		n.pass(retireAfter + time.Minute)
+		n.wantBusy(1, 1)
+		host := n.but(n.busy()[0].owner)[0]
+		host.local.Store.Latency = time.Second
+		n.total = 2
+		n.wantStill(func() { n.pass(farPatience - time.Second) })
+		host.local.Store.Latency = later.latency
+		n.pass(later.within)
+		n.wantBusy(2, 2)
+	}
+}
