@@ -13,11 +13,13 @@ That this is what happened in the run is inferred, since its history was not kep
 the trouble "late writes", with all nodes on alert: three puts in ten then land up to 60 s later.
 
 **The fix** ([split.go](../../internal/cluster/presence/split.go)). After the first, a heartbeat counts only if its number is higher than any that was read, and its statement is no older than the one that the node had when it was lost.
-A living node's heartbeats all pass both, so it proves its life as soon as before. That also covers two reads which return out of order.
+If its connection has closed, the heartbeat must also have ceased to say that it hears the reader. A living node's pass all three once it has noticed the loss, which is when it begins to write them often. That also covers two reads which return out of order.
 
 **The tests** are `TestOnlyNewerHeartbeatsShowThatALostNodeLives`, and `TestAnEventIsReadableWithinTwoSecondsThoughItsDeadOwnersHeartbeatsLandLate` with whole nodes, where the read took 6 s before.
 
 **Wrong guesses.** The first was that the probe's "last obstacle" was stale, and its fetches hung at a member that had just got its store back. 72 kills in virtual time, each after such a cut, were all read within 1.1 s.
 The cache of encoded Metadata was suspected too, but follows the view.
 
-**What is left.** Late puts that land in rising order, with the dead node's last statement and before its last heartbeat has been read, still count.
+**What is left.** For a node that fell silent, or had no link to the reader, late puts still count if they have its last statement and land in rising order.
+
+A dead node that passed for alive was listed as a broker too, where franz-go looks for its coordinator. That may be why [a member gave up](../ci.md#what-failed) with seed 788777291, outside the conditions of `refused-twice`. It is only a guess, since that history is gone.

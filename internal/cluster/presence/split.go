@@ -58,7 +58,8 @@ func (t *Table) ReadHeartbeat(h format.Heartbeat) (news bool) {
 	news = t.learn(h.Statement)
 	n := t.nodes[h.Statement.ID]
 	// A put that failed may land at any time, and replace a newer heartbeat. So a change alone is no sign of life.
-	newer := h.Beat > n.beat && h.Statement.Version >= n.lostVersion
+	// Nor is a heartbeat that still hears us, if the connection has closed.
+	newer := h.Beat > n.beat && h.Statement.Version >= n.lostVersion && !(n.HungUp && slices.Contains(h.Statement.Hears, t.self))
 	if n.Reachable || !newer && n.beats > 0 {
 		return news
 	}
