@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
-	"github.com/twmb/franz-go/pkg/kadm"
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kgo"
 
@@ -76,7 +75,7 @@ func (f *auditFlags) readTopic(ctx context.Context) error {
 		return err
 	}
 	defer client.Close()
-	places, err := f.from.resolve(ctx, kadm.NewClient(client), format.AuditTopic, nil)
+	places, err := f.from.locate(ctx, client, format.AuditTopic, nil, false)
 	if err != nil {
 		return err
 	}

@@ -53,6 +53,10 @@ func TestTheAuditLogOfASecuredClusterNamesEveryoneAndIsReadOnlyByName(t *testing
 		t.Errorf("by name, the console answers %d: %s", status, page)
 	}
 
+	if said, err := s.try("", "audit --from @2200-01-01T00:00:00Z"+eve); err != nil || strings.Contains(said, "user.set") {
+		t.Errorf("from a time to come, the audit log has %q: %v", said, err)
+	}
+
 	const here = " from=127.0.0.1 via="
 	for _, line := range []string{"audit" + eve, "audit --from @-1h" + bucket} {
 		eventually(s.ctx, t, func() error {
