@@ -137,12 +137,13 @@ func (f upgradeFlags) raise(ctx context.Context) (u upgrade, err error) {
 		refusal = errors.Join(refusal, errSubjectsUnchosen)
 	}
 	security.ExactSubjects = f.exactSubjects || !f.subjectsChosen
-	if refusal == nil && !f.dryRun && u.WriteVersion < u.Newest {
-		if security.ExactSubjects {
-			if err := catalog.ChangePolicy(ctx, withExactSubjects); err != nil {
-				return u, err
-			}
+	goesAhead, raises := refusal == nil && !f.dryRun, u.WriteVersion < u.Newest
+	if goesAhead && (f.exactSubjects || raises && security.ExactSubjects) {
+		if err := catalog.ChangePolicy(ctx, withExactSubjects); err != nil {
+			return u, err
 		}
+	}
+	if goesAhead && raises {
 		if !u.WriteVersion.Has(format.PartSeries) {
 			if err := fold.GuardParts(ctx, client, catalog.Snapshot().Lanes()); err != nil {
 				return u, err

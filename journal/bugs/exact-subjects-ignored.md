@@ -1,7 +1,5 @@
 # exact-subjects-ignored
 
-**Open.** No fix has been tried. The cause below is from reading.
-
 **Found by** an independent test with real processes.
 
 **How it showed.** `driftlog upgrade --exact-subjects` exits 0 and changes nothing if the write version is the newest already, as after an earlier `upgrade --exact-subjects=false`.
@@ -11,6 +9,8 @@ It does not say that the flag was ignored, and a certificate whose subject has a
 
 **Cause:** upgradeFlags.raise (cmd/driftlog/upgrade.go) applies the flag only inside "u.WriteVersion < u.Newest", and flagsUnused does not count it.
 
-**Without the trigger.** CONTROL=1 runs `driftlog security set --exact-subjects` in its place, and passes.
+**Fix.** The flag is acted on whether or not there is a version to raise.
 
-**Test.** `make cases RUN=exact-subjects-ignored` runs `test/cases/exact_subjects_ignored.py`, and expects it to fail.
+**Test.** `TestNoRaiseLeavesSubjectsSharingRightsUnlessTheOperatorSaysSo`.
+
+**Cost.** None.

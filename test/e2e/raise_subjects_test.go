@@ -34,6 +34,9 @@ func TestNoRaiseLeavesSubjectsSharingRightsUnlessTheOperatorSaysSo(t *testing.T)
 			b.succeeds(c.upgrade+" --json "+c.choice, `"raised":true`)
 			b.succeeds("security show --json", fmt.Sprintf(`"exact_subjects":%t`, c.exact))
 			b.succeeds("upgrade", "this build's newest")
+			b.succeeds("security show --json", fmt.Sprintf(`"exact_subjects":%t`, c.exact))
+			b.succeeds("upgrade --exact-subjects", "this build's newest")
+			b.succeeds("security show --json", `"exact_subjects":true`)
 		})
 	}
 }
