@@ -169,6 +169,18 @@ func TestADenialThatCouldMatchNobodyIsRefused(t *testing.T) {
 	}
 }
 
+func TestAnyUserOfATokenCanBeDenied(t *testing.T) {
+	r := newRig(t)
+	r.apply(format.AccessChange{Security: &format.Security{Tokens: true}})
+	r.grant("allow User:* * read literal a")
+	resp := r.ask(&kmsg.CreateACLsRequest{Creations: []kmsg.CreateACLsRequestCreation{{
+		ResourceType: kmsg.ACLResourceTypeTopic, ResourceName: "a", ResourcePatternType: literal, Principal: "User:YW5uYQ==", Host: "*", Operation: Read, PermissionType: deny,
+	}}})
+	if result := resp.(*kmsg.CreateACLsResponse).Results[0]; result.ErrorCode != 0 || r.Vouched("User:YW5uYQ==", host).Allows(Read, Topic("a")) {
+		t.Errorf("the denial got %+v", result)
+	}
+}
+
 func TestAGrantGoesByTheOrderOfASetAndADenialByThatOfTheSets(t *testing.T) {
 	r := newRig(t)
 	r.apply(format.AccessChange{Security: &format.Security{Certificates: true, ExactSubjects: true}})

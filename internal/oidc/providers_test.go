@@ -66,7 +66,8 @@ func TestOnlyATokenWithNoAudienceGoesByItsClient(t *testing.T) {
 			"another client":                  {nil, "billing", ErrAudience},
 			"no client":                       {nil, nil, ErrAudience},
 			"our client, for another service": {"billing", localoidc.Audience, ErrAudience},
-			"our client, for no service":      {[]string{}, localoidc.Audience, ErrAudience},
+			"our client, for no service":      {[]string{}, localoidc.Audience, nil},
+			"another client, for no service":  {[]string{}, "billing", ErrAudience},
 		} {
 			expect(t, v, name, p.Token("ann", map[string]any{"aud": c.audience, "client_id": c.client}), c.want)
 		}

@@ -140,7 +140,7 @@ func (v *Verifier) open(signed *jwt.JSONWebToken, claims ...any) error {
 }
 
 func (v *Verifier) judge(claims jwt.Claims, all map[string]any) error {
-	if client, named := all["client_id"].(string); named && all["aud"] == nil {
+	if client, named := all["client_id"].(string); named && len(claims.Audience) == 0 {
 		claims.Audience = jwt.Audience{client}
 	}
 	claims.IssuedAt = nil // which says nothing of when a token is valid

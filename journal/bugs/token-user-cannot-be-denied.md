@@ -1,7 +1,5 @@
 # token-user-cannot-be-denied
 
-**Open.** No fix has been tried. The cause below is from reading.
-
 **Found by** an independent test with real processes.
 
 **How it showed.** A provider's "sub" is base64 with padding, so it ends in "=". That user logs in by token and can be given rights, but "driftlog acl deny" refuses
@@ -13,6 +11,8 @@ whose name has "=" must exist first, but a user of tokens never exists in the cl
 **Cause:** internal/auth/identity.go, Policy.checkDenial, takes a name with "=" only if it has a SCRAM credential or is a certificate's subject, even in
 a cluster that takes tokens and no certificates.
 
-**Without the trigger.** CONTROL=1 leaves out the padding, and passes. Needs the Python package cryptography.
+**Fix.** A cluster that takes tokens takes a denial of any name.
 
-**Test.** `make cases RUN=token-user-cannot-be-denied` runs `test/cases/token_user_cannot_be_denied.py`, and expects it to fail.
+**Test.** `TestAnyUserOfATokenCanBeDenied`.
+
+**Cost.** In a cluster that takes both tokens and certificates, a denial of a misspelt subject is no longer refused, since it could be a token's user.

@@ -1,7 +1,5 @@
 # token-with-empty-audience
 
-**Open.** No fix has been tried. The cause below is from reading.
-
 **Found by** an independent test with real processes.
 
 **How it showed.** A token with "aud": [] and the right client_id is refused as being "for another audience". Ory Hydra writes that for every client that asks for no
@@ -11,6 +9,8 @@ audience (ory/hydra issue 3441). --oidc-audience says that a token which "names 
 
 **Cause:** internal/oidc/verifier.go, judge, looks at client_id only if aud is missing or null, and not if the list is empty.
 
-**Without the trigger.** CONTROL=1 leaves aud out, and passes. Needs cryptography.
+**Fix.** An empty list names no audience, as a missing one does, so the token's `client_id` counts.
 
-**Test.** `make cases RUN=token-with-empty-audience` runs `test/cases/token_with_empty_audience.py`, and expects it to fail.
+**Test.** The table of audiences in `internal/oidc/providers_test.go`, which had pinned the refusal, against the flag's own help. It now also has an empty list with another client.
+
+**Cost.** None.
