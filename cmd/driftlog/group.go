@@ -157,7 +157,7 @@ func ifKnown(n int64) string {
 
 func (d groupDescription) print(w io.Writer) {
 	fmt.Fprintf(w, "GROUP\t%s\nSTATE\t%s\nCOORDINATOR\t%d\nBALANCER\t%s\nMEMBERS\t%d\nLAG\t%s\nBEHIND BY\t%s\n",
-		d.Group, d.State, d.Coordinator, cmp.Or(d.Balancer, "-"), d.Members, ifKnown(d.Lag), knownSeconds(d.LagSeconds))
+		cli.Inert(d.Group), d.State, d.Coordinator, cli.Inert(cmp.Or(d.Balancer, "-")), d.Members, ifKnown(d.Lag), knownSeconds(d.LagSeconds))
 	cli.WriteTable(w, "\nTOPIC\tPARTITION\tCOMMITTED\tEND\tLAG\tMEMBER\tHOST\tBEHIND BY", d.Partitions, func(p partitionLag) []any {
 		return []any{p.Topic, p.Partition, ifKnown(p.Committed), ifKnown(p.End), ifKnown(p.Lag), cmp.Or(p.Member, "-"), cmp.Or(p.Host, "-"), knownSeconds(p.LagSeconds)}
 	})

@@ -1,7 +1,5 @@
 # group-names-reach-the-terminal
 
-**Open.** No fix has been tried. The cause below is from reading.
-
 **Found by** an independent test with real processes.
 
 **How it showed.** A user who may only read groups with its own prefix puts line breaks and terminal escapes in its group.id and client.id. "driftlog status",
@@ -12,6 +10,8 @@ escapes, which can erase other groups' rows. "driftlog clients", "driftlog audit
 
 **Cause:** groupListCommand and groupDescription.print in cmd/driftlog/group.go, and the groups' table in status.go, do not use word; nor does cli.WriteTable.
 
-**Without the trigger.** CONTROL=1 uses plain names, and passes. Needs the Python package confluent-kafka.
+**Fix.** `cli.WriteTable`, which writes every command's tables, quotes a cell that has anything but printable text. So do the two fields above the table of `group describe`.
 
-**Test.** `make cases RUN=group-names-reach-the-terminal` runs `test/cases/group_names_reach_the_terminal.py`, and expects it to fail.
+**Test.** `TestNoCellMakesARowOrActsOnATerminal`.
+
+**Cost.** None.

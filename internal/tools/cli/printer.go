@@ -4,9 +4,11 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"strconv"
 	"strings"
 	"sync"
 	"text/tabwriter"
+	"unicode/utf8"
 
 	"github.com/spf13/cobra"
 )
@@ -48,7 +50,7 @@ func (p *Printer) Warn(format string, args ...any) {
 }
 
 func (p *Printer) Deleted(kind, name string) error {
-	return p.Done(map[string]any{kind: name, "deleted": true}, "Deleted %s %s.", kind, name)
+	return p.Done(map[string]any{kind: name, "deleted": true}, "Deleted %s %s.", kind, Inert(name))
 }
 
 // PrintTable prints rows as a table, or as a JSON array.
@@ -59,11 +61,23 @@ func PrintTable[Row any](p *Printer, heading string, rows []Row, cells func(Row)
 	return p.Print(rows, func(w io.Writer) { WriteTable(w, heading, rows, cells) })
 }
 
-// WriteTable takes a heading with tabs between its columns.
+// WriteTable takes a heading with tabs between its columns. Each cell is made [Inert].
 func WriteTable[Row any](w io.Writer, heading string, rows []Row, cells func(Row) []any) {
 	line := strings.Repeat("%v\t", strings.Count(heading, "\t")) + "%v\n"
 	fmt.Fprintln(w, heading)
 	for _, row := range rows {
-		fmt.Fprintf(w, line, cells(row)...)
+		var texts []any
+		for _, cell := range cells(row) {
+			texts = append(texts, Inert(fmt.Sprint(cell)))
+		}
+		fmt.Fprintf(w, line, texts...)
 	}
+}
+
+// Inert quotes text that could end a cell or a row, or act on a terminal. Clients choose many of the names that commands print.
+func Inert(text string) string {
+	if !utf8.ValidString(text) || strings.ContainsFunc(text, func(r rune) bool { return !strconv.IsPrint(r) }) {
+		return strconv.Quote(text)
+	}
+	return text
 }
