@@ -11,14 +11,14 @@ import (
 
 // WithoutDenied leaves out the series of the groups and topics that an ACL forbids a user to describe.
 // It asks for no grant, since Describe on the cluster is all that a scraper needs.
-func WithoutDenied(lag prometheus.Gatherer, session *auth.Session) prometheus.Gatherer {
+func WithoutDenied(all prometheus.Gatherer, session *auth.Session) prometheus.Gatherer {
 	resources := map[string]func(string) auth.Resource{"group": auth.Group, "topic": auth.Topic}
 	denied := func(label *dto.LabelPair) bool {
 		resource := resources[label.GetName()]
 		return resource != nil && session.IsDenied(auth.Describe, resource(label.GetValue()))
 	}
 	return prometheus.GathererFunc(func() ([]*dto.MetricFamily, error) {
-		families, err := lag.Gather()
+		families, err := all.Gather()
 		for _, family := range families {
 			family.Metric = slices.DeleteFunc(family.Metric, func(m *dto.Metric) bool { return slices.ContainsFunc(m.Label, denied) })
 		}

@@ -39,12 +39,8 @@ func (n *Node) serveHTTP() (stop func()) {
 	// Lag is kept out of the node's own registry, so that gathering that never asks another node.
 	lag := prometheus.NewRegistry()
 	lag.MustRegister(&monitor.LagCollector{Monitor: &n.monitor, Serving: n.serving.Load})
-	withLag := http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		shown := monitor.WithoutDenied(lag, auth.SessionOf(r.Context()))
-		promhttp.HandlerFor(prometheus.Gatherers{n.registry, shown}, promhttp.HandlerOpts{}).ServeHTTP(w, r)
-	})
 	// A node that is in doubt still shows its own metrics, which tell why, but nothing of other nodes.
-	scrape := n.unlessInDoubt(withLag, promhttp.HandlerFor(n.registry, promhttp.HandlerOpts{}))
+	scrape := n.unlessInDoubt(showMetrics(prometheus.Gatherers{n.registry, lag}), showMetrics(n.registry))
 	doubtful := http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { n.unready(w, metadata.ErrInDoubt.Error()) })
 	// A node that may not serve the cluster, or does not know yet, shows only that.
 	hindered := prometheus.NewRegistry()
@@ -65,6 +61,13 @@ func (n *Node) serveHTTP() (stop func()) {
 	server.ConnState = n.noteRefusedCertificate(server.ConnState)
 	go server.Serve(n.listeners.http)
 	return func() { server.Close() }
+}
+
+// showMetrics leaves out each series that names something which its reader is denied.
+func showMetrics(all prometheus.Gatherer) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		promhttp.HandlerFor(monitor.WithoutDenied(all, auth.SessionOf(r.Context())), promhttp.HandlerOpts{}).ServeHTTP(w, r)
+	})
 }
 
 // consoleSource is made before the parts that it leads to. The console is not asked until the node serves.

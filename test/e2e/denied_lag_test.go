@@ -12,6 +12,8 @@ func TestMetricsLeaveOutTheLagOfWhatTheirReaderIsDenied(t *testing.T) {
 	s.asRoot("acl allow watcher --cluster --operation describe")
 	s.asRoot("acl deny watcher --topic secret --group secret --operation all")
 	s.asRoot("topic create payments secret")
+	_, err := s.try("an event", "produce secret --user root")
+	must(t, err)
 	s.asRoot("group seek secret --to start --topics payments")
 	s.asRoot("group seek ledger --to start --topics payments,secret")
 	scrapeAs := func(user *url.Userinfo) (all string) {
@@ -21,7 +23,7 @@ func TestMetricsLeaveOutTheLagOfWhatTheirReaderIsDenied(t *testing.T) {
 		}
 		return all
 	}
-	for _, series := range []string{`{group="secret",topic="payments"}`, `{group="ledger",topic="secret"}`} {
+	for _, series := range []string{`{group="secret",topic="payments"}`, `{group="ledger",topic="secret"}`, `produced_bytes_total{topic="secret"}`} {
 		comesToSay(s.ctx, t, func() string { return scrapeAs(url.UserPassword("root", rootPassword)) }, series)
 	}
 	comesToSay(s.ctx, t, func() string {
