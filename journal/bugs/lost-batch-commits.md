@@ -15,7 +15,7 @@ The same mistake was in two more places, and a test showed each.
 - CORRUPT_MESSAGE is retriable in Kafka's table, and final for franz-go and aiokafka.
 - Under KIP-890, franz-go gives a batch up after a few UNKNOWN_TOPIC_IDs. Its transaction is now doomed at the first. Other clients repeat such a batch, and keep their transactions through an undelete.
 
-**The tests** are `TestATransactionDoesNotCommitWithoutABatch...`, for a topic that was made again, one in the trash, and a damaged batch.
+**The tests** are in `test/virtual/doomed_test.go`, for a topic that was made again, one in the trash, and a damaged batch.
 `TestARequestThatWasGivenUpBeforeACommitJoinsNoLaterTransaction` had a client repeat a batch until its refusal was final, and then expected its commit to succeed, which is this bug. It now expects a refusal.
 A batch that is truly late comes on an old connection, and dooms nothing: `TestALateBatchForAPartitionThatWasNotAddedDoomsNoLaterTransaction`.
 
