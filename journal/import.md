@@ -31,6 +31,7 @@ So the `verify` of 7108f58 calls such gaps damage, although its nodes serve them
 
 **A compacted source can lose a tombstone before it is copied,** and the target then keeps a deleted key for ever. A comparison that trails the copy has passed the old value by then.
 So each mark carries the time at which the copy last caught up. If more than `delete.retention.ms` passes before it next does, the partition is compared from its start, and a value that only the target has must be followed by its key.
+That rule of time was [wrong too](bugs/import-agrees-without-proof.md), and gave way to one of offsets.
 
 **The target must not compact meanwhile.** If both sides may lack any event, a comparison cannot tell a missing tombstone from a spent one. The lock therefore holds compaction back.
 
@@ -91,7 +92,7 @@ After `--follow`, a cutover of eight partitions took 5 to 6 s in `TestABusinessM
 The topic's settings `import.source` and `import.lock` say where it is from, and that it is locked. The group `driftlog-import` keeps how far it has been compared, and goes at the cutover.
 To give an import up, delete its topics. A topic that was cut over is locked again by a later run only if the source has more, and the target has not changed.
 
-The target may have events that the source has compacted away since. If the copy falls behind for longer than a topic's `delete.retention.ms`, the source may also drop a tombstone that was never copied.
+The target may have events that the source has compacted away since. If an offset was compacted away before it was copied, it may have had a tombstone.
 The partition is then compared from its start, and a key that should have gone stops the cutover. Delete that topic from the target, and import it again.
 
 The exit status is 0 after a cutover, and when `--follow` is stopped by a signal. Without `--follow` the command gives up after two minutes with no progress.

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"strings"
+	"time"
 
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
@@ -49,6 +50,7 @@ It can be stopped at any moment, and goes on where it was. docs/import.md has th
 	flags.BoolVar(&f.noGroups, "no-groups", false, "copy no commits")
 	flags.BoolVar(&f.Follow, "follow", false, "keep up with the source, and leave the cutover to another run")
 	flags.BoolVar(&f.Snapshot, "snapshot", false, "make the cutover even though the source has producers, whose later events are left behind")
+	flags.DurationVar(&f.Quiet, "quiet-for", 10*time.Second, "how long the source must have had no new event before a cutover; make it longer than any producer pauses")
 	cli.NeverEmpty(flags, "from", "topics", "exclude", "groups")
 	cli.OneOf(flags, "groups", "no-groups")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error { return f.run(cmd.Context(), cmd.ErrOrStderr()) }
@@ -61,6 +63,8 @@ func (f *importFlags) run(ctx context.Context, progress io.Writer) (err error) {
 		return errors.New(`name the source with --from; see "driftlog import --help"`)
 	case f.Follow && f.Snapshot:
 		return errors.New("--follow makes no cutover, so it does not go with --snapshot")
+	case f.Quiet < 0:
+		return errors.New("--quiet-for cannot be negative")
 	case f.noGroups:
 		f.Groups = nil
 	}
@@ -77,7 +81,7 @@ func (f *importFlags) run(ctx context.Context, progress io.Writer) (err error) {
 	case mismatch:
 		return fmt.Errorf("%w\nNo topic was unlocked. Delete this one from the target to import it again, or leave it out with --exclude", err)
 	case err == nil:
-		return f.Print(report, func(w io.Writer) { writeImport(w, report) })
+		return f.Print(report, func(w io.Writer) { f.write(w, report) })
 	case ctx.Err() != nil && f.Follow:
 		f.Printer.Warn("stopped; the topics stay locked until a run without --follow makes the cutover")
 		return nil
@@ -116,7 +120,7 @@ func (f *importFlags) showProgress(w io.Writer, p importer.Progress) {
 		humanize.Bytes(uint64(p.CopiedBytes)), humanize.Bytes(uint64(p.BytesPerSecond)), humanize.Comma(p.ToCopy), humanize.Comma(p.ToCompare))
 }
 
-func writeImport(w io.Writer, r *importer.Report) {
+func (f *importFlags) write(w io.Writer, r *importer.Report) {
 	cli.WriteTable(w, "TOPIC\tPARTITIONS\tSETTINGS NOT CARRIED OVER", r.Topics, func(t importer.Topic) []any {
 		var lost []string
 		for _, setting := range t.LostSettings {
@@ -132,5 +136,12 @@ func writeImport(w io.Writer, r *importer.Report) {
 	}
 	fmt.Fprintf(w, "\nThis run copied %s events (%s) and compared %s, in %.1f s.\n",
 		humanize.Comma(r.CopiedEvents), humanize.Bytes(uint64(r.CopiedBytes)), humanize.Comma(r.ComparedEvents), r.Seconds)
-	fmt.Fprintln(w, "The two sides agree, and the topics are open to producers.")
+	switch {
+	case f.Follow:
+		fmt.Fprintln(w, "Another run has unlocked the topics. Its result says whether the cutover is complete.")
+	case f.Snapshot:
+		fmt.Fprintln(w, "The two sides agree as far as was copied, and the topics are open to producers.")
+	default:
+		fmt.Fprintln(w, "The two sides agree, and the topics are open to producers.")
+	}
 }

@@ -167,7 +167,7 @@ func TestABusinessMovesFromApacheKafkaWithoutRepeatingOrSkippingAnything(t *test
 		return err
 	})
 
-	line := []string{driftlog, "import", "--from", source.seeds(), "--brokers", target.seeds()}
+	line := []string{driftlog, "import", "--quiet-for", "1s", "--from", source.seeds(), "--brokers", target.seeds()}
 	follower := target.process("import", append(line, "--follow"))
 	source.must(follower.Start())
 	for _, n := range target.nodes[:2] {

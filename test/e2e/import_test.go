@@ -25,7 +25,7 @@ import (
 	"driftlog/internal/tools/localcluster"
 )
 
-// Here the source is another Driftlog. test/apps has a cutover from Apache Kafka.
+// Here the source is another Driftlog. test/apps has a cutover from Apache Kafka, and test/virtual the wait for a quiet source.
 
 // A move is two clusters, and the command between them.
 type move struct {
@@ -44,7 +44,7 @@ func startMove(t *testing.T, target localcluster.Config) *move {
 }
 
 func (m *move) flags(more ...string) []string {
-	return append([]string{"import", "--from", m.source.Brokers()[0], "--brokers", strings.Join(m.target.Seeds(), ",")}, more...)
+	return append([]string{"import", "--quiet-for", "0s", "--from", m.source.Brokers()[0], "--brokers", strings.Join(m.target.Seeds(), ",")}, more...)
 }
 
 func (m *move) run(more ...string) (report importer.Report) {
@@ -315,7 +315,7 @@ func TestAnImportBetweenSecuredClustersNeedsTheRightToAlterTheTargetAndIsAudited
 
 	mover := target.issue("mover")
 	target.asRoot("acl allow CN=mover --topic * --group * --operation all")
-	line := fmt.Sprintf("import --client-cert %s --from %s --from-tls-ca %s --from-user root --from-password %s", mover.File, source.Brokers()[0], source.ca.File, rootPassword)
+	line := fmt.Sprintf("import --quiet-for 0s --client-cert %s --from %s --from-tls-ca %s --from-user root --from-password %s", mover.File, source.Brokers()[0], source.ca.File, rootPassword)
 	refused := func(line, want string) {
 		t.Helper()
 		if said, err := target.try("", line); err == nil || !strings.Contains(said, want) {

@@ -65,7 +65,7 @@ func TestAFollowerWhoseLastTopicHasGoneFromTheSourceClaimsNoCutover(t *testing.T
 	virtual.Run(t, func(t *testing.T, c *virtual.Cluster) {
 		m := startMigration(t, c)
 		ended, fetching, deleted := m.follow(), make(chan struct{}), make(chan struct{})
-		m.beforeFetch.Store(new(func() { close(fetching); <-deleted }))
+		m.source.beforeNext(kmsg.Fetch, "", func() { close(fetching); <-deleted })
 		appendTo(t, m.from.Client, orders, "last")
 		<-fetching
 		m.from.deleteOrders()

@@ -3,14 +3,10 @@
 package virtual_test
 
 import (
-	"context"
-	"encoding/binary"
 	"fmt"
-	"net"
 	"slices"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -27,39 +23,29 @@ type migration struct {
 	t        *testing.T
 	from, to operator
 	config   importer.Config
-	// beforeFetch is taken and called when the importer is about to send the source a Fetch.
-	beforeFetch atomic.Pointer[func()]
+	// source and target see the importer's requests to each cluster.
+	source, target tap
 
 	mu       sync.Mutex
 	warnings []string
 }
 
-type fetchWatcher struct {
-	net.Conn
-	*migration
-}
-
-func (w fetchWatcher) Write(frame []byte) (int, error) {
-	if int16(binary.BigEndian.Uint16(frame[4:])) == kmsg.Fetch.Int16() {
-		if do := w.beforeFetch.Swap(nil); do != nil {
-			(*do)()
-		}
-	}
-	return w.Conn.Write(frame)
-}
-
 func startMigration(t *testing.T, c *virtual.Cluster) *migration {
 	source := c.Start(1)[0]
 	c.CreateTopic(orders, 1)
+	m := migrate(t, c, operator{t, c.Client(kgo.SeedBrokers(source.Address))}, source)
+	appendTo(t, m.from.Client, orders, strings.Split("0123456789", "")...)
+	return m
+}
+
+// migrate starts the target.
+func migrate(t *testing.T, c *virtual.Cluster, from operator, source *virtual.Node) *migration {
 	_, elsewhere := c.Store.NewBucket("target")
 	target, host := c.Start(1, elsewhere)[0], c.ClientHost()
-	m := &migration{t: t, from: operator{t, c.Client(kgo.SeedBrokers(source.Address))}, to: operator{t, c.Client(kgo.SeedBrokers(target.Address))}}
+	m := &migration{t: t, from: from, to: operator{t, c.Client(kgo.SeedBrokers(target.Address))}}
 	m.config = importer.Config{
-		Source: []kgo.Opt{kgo.SeedBrokers(source.Address), kgo.Dialer(func(ctx context.Context, network, address string) (net.Conn, error) {
-			conn, err := host.Dial(ctx, network, address)
-			return fetchWatcher{conn, m}, err
-		})},
-		Target: []kgo.Opt{kgo.SeedBrokers(target.Address), kgo.Dialer(host.Dial)},
+		Source: []kgo.Opt{kgo.SeedBrokers(source.Address), m.source.dialer(host.Dial)},
+		Target: []kgo.Opt{kgo.SeedBrokers(target.Address), m.target.dialer(host.Dial)},
 		Topics: []string{"*"}, Groups: []string{"*"}, Show: func(importer.Progress) {},
 		Warn: func(format string, args ...any) {
 			m.mu.Lock()
@@ -67,7 +53,6 @@ func startMigration(t *testing.T, c *virtual.Cluster) *migration {
 			m.warnings = append(m.warnings, fmt.Sprintf(format, args...))
 		},
 	}
-	appendTo(t, m.from.Client, orders, strings.Split("0123456789", "")...)
 	return m
 }
 
@@ -160,7 +145,7 @@ func TestAFollowerCopiesNothingOfATopicThatTakesItsSourcesName(t *testing.T) {
 		m := startMigration(t, c)
 		m.from.commitOrders("billing", 5)
 		ended, fetching, remade := m.follow(), make(chan struct{}), make(chan struct{})
-		m.beforeFetch.Store(new(func() { close(fetching); <-remade }))
+		m.source.beforeNext(kmsg.Fetch, "", func() { close(fetching); <-remade })
 		appendTo(t, m.from.Client, orders, "last")
 		<-fetching
 		m.from.deleteOrders()

@@ -10,6 +10,8 @@ import (
 
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kgo"
+
+	"driftlog/internal/batch"
 )
 
 // comparedAtOnce bounds a stream's memory for decoded events, and the partitions that a node reads ahead in.
@@ -25,6 +27,8 @@ type comparison struct {
 	// The target may have too, between a cutover and a later run, but only before cleanedTo.
 	sparse    bool
 	cleanedTo int64
+	// resumes says that it relies on an earlier comparison for the offsets before its own.
+	resumes bool
 	// advanced, unless it is nil, is told how far the two are known to agree.
 	advanced func(offset int64, events int)
 
@@ -41,7 +45,7 @@ func (c *comparison) split(count int64) []*comparison {
 	pieces, reached, length := make([]*comparison, count), make([]int64, count), (c.to-c.from)/count
 	for i := range count {
 		reached[i] = c.from + i*length
-		pieces[i] = &comparison{partition: c.partition, from: reached[i], to: reached[i] + length, advanced: func(offset int64, events int) {
+		pieces[i] = &comparison{partition: c.partition, from: reached[i], to: reached[i] + length, resumes: c.resumes, advanced: func(offset int64, events int) {
 			mu.Lock()
 			defer mu.Unlock()
 			reached[i] = offset
@@ -60,12 +64,49 @@ func (c *comparison) split(count int64) []*comparison {
 type reading struct {
 	events []*kgo.Record
 	next   int64
+	// full are the source's batches that have lost no offset to compaction. Some show no event, being markers or aborted.
+	full []span
 }
+
+type span struct{ from, to int64 }
 
 func (r *reading) take(answer *fetched) error {
 	events, next, err := decode(answer, r.next)
 	r.events, r.next = append(r.events, events...), next
 	return err
+}
+
+// noteBatches is told of the source's answers.
+func (c *comparison) noteBatches(answer *fetched) {
+	for data := answer.RecordBatches; ; {
+		entry := firstEntry(data)
+		if data = data[len(entry):]; entry == nil {
+			return
+		}
+		if b := batch.First(entry); b != nil && entry[magicAt] >= 2 && b.BaseOffset() < c.to {
+			c.noteEpoch(epochEnd{b.LeaderEpoch(), min(b.NextOffset(), c.to)})
+			if b.Span() == int64(b.Count()) {
+				c.source.full = append(c.source.full, span{b.BaseOffset(), b.NextOffset()})
+			}
+		}
+	}
+}
+
+// hasHole reports whether an offset before upTo has no event in the target, and is in none of the source's full batches.
+// It may have had a tombstone.
+func (c *comparison) hasHole(ours []*kgo.Record, upTo int64) bool {
+	at, full := c.from, c.source.full
+	for at < upTo {
+		if len(ours) > 0 && ours[0].Offset <= at {
+			at, ours = max(at, ours[0].Offset+1), ours[1:]
+		} else if len(full) > 0 && full[0].from <= at {
+			at, full = max(at, full[0].to), full[1:]
+		} else {
+			break
+		}
+	}
+	c.source.full = slices.DeleteFunc(c.source.full, func(s span) bool { return s.to <= upTo })
+	return at < upTo
 }
 
 // cut removes and returns the events before an offset.
@@ -140,17 +181,20 @@ func (s *stream) beginComparing(ctx context.Context, all []*comparison) ([]*comp
 func (s *stream) compareTurn(ctx context.Context, active []*comparison) (moved bool, err error) {
 	read := func(l *link, side func(*comparison) *reading, wants func(*comparison) bool) (got bool, err error) {
 		var positions []position
-		readings := map[place]*reading{}
+		comparisons := map[place]*comparison{}
 		for _, c := range active {
 			if wants(c) {
-				positions, readings[c.place] = append(positions, position{c.place, side(c).next}), side(c)
+				positions, comparisons[c.place] = append(positions, position{c.place, side(c).next}), c
 			}
 		}
 		err = l.fetch(ctx, positions, func(p place, answer *fetched) error {
-			r := readings[p]
+			r := side(comparisons[p])
 			from := r.next
 			if err := r.take(answer); err != nil {
 				return refuse("%s, %v: %w", l.side, position{p, r.next}, err)
+			}
+			if l == s.source {
+				comparisons[p].noteBatches(answer)
 			}
 			got = got || r.next > from
 			return nil
@@ -173,6 +217,9 @@ func (s *stream) compareTurn(ctx context.Context, active []*comparison) (moved b
 func (c *comparison) match() error {
 	upTo := min(c.source.next, c.target.next, c.to)
 	theirs, ours, matched := c.source.cut(upTo), c.target.cut(upTo), 0
+	if c.hasHole(ours, upTo) && c.resumes {
+		c.lapse()
+	}
 	for len(theirs)+len(ours) > 0 {
 		switch {
 		case len(ours) == 0 || len(theirs) > 0 && theirs[0].Offset < ours[0].Offset:

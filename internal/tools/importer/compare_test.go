@@ -56,21 +56,32 @@ func TestAComparisonExcusesOnlyWhatCompactionExplains(t *testing.T) {
 		if (err == nil) != (c.want == "") || err != nil && !strings.Contains(err.Error(), c.want) {
 			t.Errorf("%q against %q: got %v, want %q", c.source, c.target, err, c.want)
 		}
-		if (p.settled.Load() == target.next) != (err == nil) {
-			t.Errorf("%q against %q: another run would go on from %d", c.source, c.target, p.settled.Load())
+		if (p.settled == target.next) != (err == nil) {
+			t.Errorf("%q against %q: another run would go on from %d", c.source, c.target, p.settled)
 		}
 	}
 }
 
-func TestACompactedPartitionIsComparedAfreshIfItsCopyHasOutlastedTheTombstones(t *testing.T) {
-	now := time.Now()
-	for behind, want := range map[time.Duration]int64{time.Minute: 10, 2 * time.Hour: 0} {
-		p, compacted := &partition{}, &topic{compacted: true, tombstonesLast: time.Hour}
-		p.compared.Store(10)
-		p.copied.Store(20)
-		p.caughtUp.Store(now.Add(-behind).UnixMilli())
-		if p.noteCaughtUp(compacted, now, now); p.nextComparison(compacted, new(atomic.Int64)).from != want {
-			t.Errorf("after %v, it is not compared from %d", behind, want)
+func TestAPartitionIsComparedAfreshIfAnOffsetWasCompactedAwayBeforeItWasCopied(t *testing.T) {
+	for _, c := range []struct {
+		source, target string
+		full           []span
+		afresh         bool
+	}{
+		{source: "a=1 b=1 b=2 b=3", target: "a=1 b=1 b=2 b=3"},
+		{source: "a=1 - - b=3", target: "a=1 b=1 b=2 b=3"},
+		{source: "a=1 - - b=3", target: "a=1 - - b=3", full: []span{{1, 2}, {2, 3}}},
+		{source: "a=1 - - b=3", target: "a=1 - - b=3", full: []span{{1, 2}}, afresh: true},
+		{source: "a=1 b=1 - -", target: "a=1 b=1 - -", full: []span{{0, 3}}, afresh: true},
+	} {
+		p, compacted := &partition{}, &topic{compacted: true}
+		p.compared.Store(1)
+		p.reached.Store(4)
+		comparison := p.nextComparison(compacted, new(atomic.Int64))
+		comparison.source, comparison.target = events(c.source), events(c.target)
+		comparison.source.full = c.full
+		if err := comparison.match(); err != nil || p.vouched == c.afresh || (p.nextComparison(compacted, new(atomic.Int64)).from == 0) != c.afresh {
+			t.Errorf("%+v: got %v, and it goes on from %d", c, err, p.compared.Load())
 		}
 	}
 }
@@ -82,7 +93,7 @@ func TestARangeInPiecesCountsAsComparedOnlyUpToItsFirstGap(t *testing.T) {
 	pieces := p.nextComparison(&topic{}, events).split(3)
 	for _, step := range []struct{ piece, to, want int64 }{{2, 35, 10}, {0, 15, 15}, {0, 20, 20}, {1, 29, 29}, {1, 30, 35}, {2, 42, 42}} {
 		piece := pieces[step.piece]
-		if piece.advance(step.to, int(step.to-piece.from)); p.compared.Load() != step.want || p.settled.Load() != step.want || piece.from > piece.to {
+		if piece.advance(step.to, int(step.to-piece.from)); p.compared.Load() != step.want || p.settled != step.want || piece.from > piece.to {
 			t.Fatalf("after %+v it is compared up to %d", step, p.compared.Load())
 		}
 	}

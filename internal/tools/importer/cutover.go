@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"golang.org/x/sync/errgroup"
 
@@ -33,17 +34,10 @@ func (im *importer) catchUp(ctx context.Context) error {
 			}
 			continue
 		}
-		if err := im.survey(ctx); err != nil {
-			return err
-		}
-		growing, err := im.firstGrowing(ctx)
-		switch {
-		case err != nil:
-			return err
-		case growing == "":
+		if err := im.awaitQuiet(ctx); err == nil {
 			return im.checkOrphans()
-		case round == maxRounds:
-			return fmt.Errorf("%w: %s", ErrSourceInUse, growing)
+		} else if round == maxRounds || !errors.Is(err, ErrSourceInUse) {
+			return err
 		}
 	}
 }
@@ -66,30 +60,12 @@ func (im *importer) copyAndCompare(ctx context.Context) error {
 			if err := im.compareRound(ctx); err != nil {
 				return err
 			}
+			_, partitions := im.list(false)
+			more = more || slices.ContainsFunc(partitions, (*partition).hasLapsed)
 		}
 		return nil
 	})
 	return working.Wait()
-}
-
-// ErrSourceInUse refuses a cutover that would leave events behind.
-var ErrSourceInUse = errors.New("the source still has producers")
-
-// firstGrowing names a partition in which either side has more than has been compared.
-func (im *importer) firstGrowing(ctx context.Context) (growing string, _ error) {
-	_, partitions := im.list(false)
-	ours, err := im.ask(ctx, im.target, partitions, latest, uncommitted)
-	if err != nil {
-		return "", err
-	}
-	theirs, err := im.ask(ctx, im.source, partitions, latest, uncommitted)
-	for _, p := range partitions {
-		p.copied.Store(ours[p.place])
-		if compared := p.compared.Load(); growing == "" && max(theirs[p.place], ours[p.place]) > compared {
-			growing = fmt.Sprintf("%v has new events, or an open transaction, from offset %d", p.place, compared)
-		}
-	}
-	return growing, err
 }
 
 // cutOver gives the topics the source's starts and commits, and only then unlocks them.
@@ -97,7 +73,7 @@ func (im *importer) cutOver(ctx context.Context) ([]Group, error) {
 	if err := im.checkTails(ctx); err != nil {
 		return nil, err
 	}
-	topics, partitions := im.list(false)
+	_, partitions := im.list(false)
 	if err := im.noteStarts(ctx, partitions); err != nil {
 		return nil, err
 	}
@@ -113,22 +89,55 @@ func (im *importer) cutOver(ctx context.Context) ([]Group, error) {
 	if err := im.trim(ctx, partitions); err != nil {
 		return nil, err
 	}
-	groups, err := im.carryCommits(ctx, true)
-	if err != nil {
-		return nil, err
-	}
-	changes := map[string]map[string]*string{}
-	for _, t := range topics {
-		changes[t.name] = map[string]*string{catalog.ImportLock: nil}
-	}
-	if err := im.insist(ctx, func() error { return im.target.configure(ctx, changes) }); err != nil {
-		return nil, err
+	var groups []Group
+	if !im.Follow { // a follower gets here only after another run's cutover
+		if groups, err = im.carryCommits(ctx); err != nil {
+			return nil, err
+		}
+		if err := im.unlock(ctx); err != nil {
+			return nil, err
+		}
 	}
 	_, finished := im.list(true)
 	if err := im.forget(ctx, append(finished, partitions...)); err != nil {
 		im.Warn("the group %s is no longer needed for these topics, and could not be deleted: %v", progressGroup, err)
 	}
 	return groups, nil
+}
+
+// unlock looks at the source once more, since the trims and commits have taken time, and so does the unlock itself.
+func (im *importer) unlock(ctx context.Context) error {
+	topics, partitions := im.list(false)
+	check := func() error {
+		err := im.insist(ctx, func() error {
+			_, err := im.source.checkEpochs(ctx, partitions)
+			return err
+		})
+		if i := slices.IndexFunc(partitions, (*partition).hasLapsed); err == nil && i >= 0 {
+			return refuse("%v has a new leader in the source, whose events may be others: run the command again to compare them", partitions[i].place)
+		} else if err != nil || im.Snapshot {
+			return err
+		}
+		return im.checkStill(ctx, partitions)
+	}
+	if err := check(); err != nil {
+		return err
+	}
+	changes := map[string]map[string]*string{}
+	for _, t := range topics {
+		changes[t.name] = map[string]*string{catalog.ImportLock: nil}
+	}
+	if err := im.insist(ctx, func() error { return im.target.configure(ctx, changes) }); err != nil {
+		return err
+	}
+	err := check()
+	if err == nil {
+		return nil
+	}
+	if failure := im.lockAgain(ctx); failure != nil {
+		return fmt.Errorf("just after the unlock: %v\nNot every topic could be locked again: %v", err, failure)
+	}
+	return err
 }
 
 // checkTails is for topics that an earlier run has cut over. It finds events that have reached the source since.
@@ -156,14 +165,14 @@ func (im *importer) checkTails(ctx context.Context) error {
 	return err
 }
 
-func (im *importer) carryCommits(ctx context.Context, finishedToo bool) (groups []Group, _ error) {
+func (im *importer) carryCommits(ctx context.Context) (groups []Group, _ error) {
 	err := im.insist(ctx, func() (err error) {
 		ends, finished := map[place]int64{}, map[string]bool{}
 		_, partitions := im.list(false)
 		for _, p := range partitions {
 			ends[p.place] = p.copied.Load()
 		}
-		if _, partitions = im.list(true); finishedToo {
+		if _, partitions = im.list(true); !im.Follow {
 			for _, p := range partitions {
 				ends[p.place], finished[p.topic] = p.goal, true
 			}

@@ -52,7 +52,7 @@ func (im *importer) followUntilChange(ctx context.Context) error {
 	working.Go(func() { every(compareInterval, func() error { return im.compareRound(ctx) }) })
 	working.Go(func() {
 		every(surveyInterval, func() error {
-			_, err := im.carryCommits(ctx, false)
+			_, err := im.carryCommits(ctx)
 			return err
 		})
 	})

@@ -27,6 +27,8 @@ type Group struct {
 type commitCarrier struct {
 	source, target *link
 	patterns       []string
+	// whole is for a cutover, which must have every group. stable has it wait for the commits that open transactions hold.
+	whole, stable bool
 }
 
 const (
@@ -41,7 +43,11 @@ const (
 
 // carry takes how far each partition has been copied, and the topics that have been cut over.
 func (c *commitCarrier) carry(ctx context.Context, ends map[place]int64, finished map[string]bool) ([]Group, error) {
-	listed, err := c.source.groups(ctx, c.patterns)
+	list := c.source.groups
+	if c.whole {
+		list = c.source.allGroups
+	}
+	listed, err := list(ctx, c.patterns)
 	if err != nil {
 		return nil, err
 	}
@@ -49,7 +55,7 @@ func (c *commitCarrier) carry(ctx context.Context, ends map[place]int64, finishe
 	if err != nil {
 		return nil, err
 	}
-	theirs, err := c.source.commits(ctx, listed.Groups(), ends)
+	theirs, err := c.theirs(ctx, slices.Compact(slices.Sorted(slices.Values(append(listed.Groups(), namedInFull(c.patterns)...)))), ends)
 	if err != nil {
 		return nil, err
 	}
@@ -86,6 +92,13 @@ func (c *commitCarrier) carry(ctx context.Context, ends map[place]int64, finishe
 	}
 	err = committing.Wait()
 	return slices.DeleteFunc(groups, func(g Group) bool { return g.Commits == 0 && g.Notes == nil }), err
+}
+
+func (c *commitCarrier) theirs(ctx context.Context, groups []string, places map[place]int64) (map[string]map[place]kadm.Offset, error) {
+	if c.stable {
+		ctx = kadm.RequireStable(ctx)
+	}
+	return c.source.commits(ctx, groups, places)
 }
 
 func (g *Group) note(text string) {
@@ -149,7 +162,7 @@ func (c *commitCarrier) withdraw(ctx context.Context, g *Group, theirs, ours map
 		return nil
 	}
 	// A listing leaves out the groups that this user may not see, and another run may have copied a newer commit since.
-	now, err := c.source.commits(ctx, []string{g.Name}, stale)
+	now, err := c.theirs(ctx, []string{g.Name}, stale)
 	if errors.Is(err, kerr.GroupAuthorizationFailed) {
 		g.note(noteStale)
 		return nil
@@ -170,16 +183,6 @@ func (c *commitCarrier) withdraw(ctx context.Context, g *Group, theirs, ours map
 		return c.target.groupFailure(g.Name, err)
 	}
 	return nil
-}
-
-// groups lists those that match, but for the importer's own.
-func (l *link) groups(ctx context.Context, patterns []string) (kadm.ListedGroups, error) {
-	if len(patterns) == 0 {
-		return nil, nil
-	}
-	listed, err := kadm.NewClient(l.Client).ListGroups(ctx)
-	maps.DeleteFunc(listed, func(name string, _ kadm.ListedGroup) bool { return name == progressGroup || !matches(patterns, name) })
-	return listed, l.wrap(err)
 }
 
 // commits has only the groups that have some in the places.

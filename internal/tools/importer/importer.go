@@ -4,7 +4,8 @@
 // been copied. A node stores an imported batch only at the offset that it states. So a run can be killed at any moment, and two can run at once.
 //
 // survey.go makes and locks the topics, copy.go and convert.go move the batches, compare.go reads both sides back, and groups.go
-// carries the commits. rounds.go, follow.go and cutover.go put those steps in order. docs/import.md is the manual, and journal/import.md has the reasons.
+// carries the commits. marks.go, epochs.go, listing.go and quiet.go have what a cutover must prove, and rounds.go, follow.go and cutover.go
+// put the steps in order. docs/import.md is the manual, and journal/import.md has the reasons.
 package importer
 
 import (
@@ -33,6 +34,8 @@ type Config struct {
 	Follow bool
 	// Snapshot makes the cutover even though the source has producers.
 	Snapshot bool
+	// Quiet is for how long the source must have had no new event before any other cutover.
+	Quiet time.Duration
 	// Warn and Show may be called from any goroutine.
 	Warn func(format string, args ...any)
 	Show func(Progress)
@@ -51,6 +54,8 @@ type importer struct {
 	// topics is replaced whole, by the goroutine of Run. Others need mu for it, and for the partitions' goals.
 	mu     sync.Mutex
 	topics map[string]*topic
+	// grewAt is when a goal was last seen to change, or first seen.
+	grewAt time.Time
 }
 
 type topic struct {
@@ -58,8 +63,6 @@ type topic struct {
 	partitions          []*partition
 	lost                []LostSetting
 	compacted, finished bool
-	// tombstonesLast is how long the source keeps them, if it is compacted.
-	tombstonesLast time.Duration
 }
 
 type partition struct {
@@ -132,7 +135,7 @@ func (im *importer) connect() (hangUp func(), failure error) {
 	}
 	own, forGroups := newStream(), newStream()
 	im.source, im.target = own.source, own.target
-	im.commits = commitCarrier{forGroups.source, forGroups.target, im.Groups}
+	im.commits = commitCarrier{source: forGroups.source, target: forGroups.target, patterns: im.Groups, whole: !im.Follow, stable: !im.Follow && !im.Snapshot}
 	for range streams {
 		im.copiers, im.comparers = append(im.copiers, newStream()), append(im.comparers, newStream())
 	}

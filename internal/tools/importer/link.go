@@ -1,6 +1,7 @@
 package importer
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -35,6 +36,10 @@ type place struct {
 }
 
 func (p place) String() string { return fmt.Sprintf("%s/%d", p.topic, p.index) }
+
+func (p place) compare(other place) int {
+	return cmp.Or(cmp.Compare(p.topic, other.topic), cmp.Compare(p.index, other.index))
+}
 
 // A link is one client of one cluster, for one goroutine. It sends raw requests, since batches must pass through whole.
 type link struct {
@@ -72,6 +77,16 @@ func (l *link) wrap(err error) error {
 		return nil
 	}
 	return fmt.Errorf("%s: %w", l.side, err)
+}
+
+// speaks reports whether the cluster serves an API in some version or a later one.
+func (l *link) speaks(ctx context.Context, key kmsg.Key, version int16) (bool, error) {
+	resp, err := kmsg.NewPtrApiVersionsRequest().RequestWith(ctx, l)
+	if err != nil {
+		return false, l.wrap(err)
+	}
+	most, has := kversion.FromApiVersionsResponse(resp).LookupMaxKeyVersion(key.Int16())
+	return has && most >= version, l.failure("ApiVersions", resp.ErrorCode, nil)
 }
 
 // metadata is never from a cache. With no names it has every topic.

@@ -57,7 +57,11 @@ func (im *importer) checkLists(ctx context.Context) error {
 	for _, topic := range resp.Topics {
 		topics = append(topics, *topic.Topic)
 	}
-	groups, err := im.source.groups(ctx, im.Groups)
+	groups, err := im.source.allGroups(ctx, im.Groups)
+	if im.Follow && lasting(err) {
+		im.Warn("the cutover will be refused: %v", err)
+		groups, err = im.source.groups(ctx, im.Groups)
+	}
 	if err != nil {
 		return err
 	}

@@ -4,11 +4,11 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"maps"
 	"slices"
-	"strconv"
+	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/twmb/franz-go/pkg/kadm"
 	"github.com/twmb/franz-go/pkg/kerr"
@@ -19,43 +19,55 @@ const progressGroup = "driftlog-import"
 
 // marks say which of a partition's comparisons still hold.
 //
-// One may cease to. If the copy falls behind for longer than a compacted source keeps its tombstones, the source may delete a key
-// without a trace, and the target still has its value. The partition is then compared from its start, which shows that value as an orphan.
+// One may cease to. While the copy is behind, the source may delete a key and drop the tombstone, and the target still has the value.
+// All that is left of that is an offset which was compacted away before it was copied. A comparison that meets one has *lapsed*:
+// the partition is compared from its start, which shows that value as an orphan.
 type marks struct {
-	// caughtUp is when the last copy that reached its goal began, in Unix milliseconds. lapsed says that it ended too long after the one before began.
-	caughtUp atomic.Int64
-	lapsed   atomic.Bool
-	// reached is how far that copy got. A compacted partition is compared no further, since the next may yet lapse.
+	// reached is how far the last copy that reached its goal got. A compacted partition is compared no further, or each step would lapse.
 	reached atomic.Int64
-	// settled is as far as it has been compared with no orphan left, and settledAsOf is caughtUp as of that comparison.
-	settled, settledAsOf atomic.Int64
 	// orphans are the values that only the target has, and that no later event has replaced so far. They are by their keys' hashes.
 	orphans map[uint64]int64
+
+	mu     sync.Mutex
+	lapsed bool
+	// settled is as far as it has been compared with no orphan left. vouched says that another run may go on from there.
+	settled int64
+	vouched bool
+	// epochs has how far each of the source's leader epochs has been compared. Those in doubted have caused a lapse.
+	epochs  map[int32]int64
+	doubted []int32
 }
 
-func (p *partition) noteCaughtUp(t *topic, began, now time.Time) {
-	if t.compacted && p.compared.Load() < p.copied.Load() && now.Sub(time.UnixMilli(p.caughtUp.Load())) > t.tombstonesLast {
-		p.lapsed.Store(true)
-	}
-	p.caughtUp.Store(began.UnixMilli())
-	p.reached.Store(p.copied.Load())
+func (p *partition) lapse() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.lapsed, p.vouched = true, false
+}
+
+func (p *partition) hasLapsed() bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.lapsed
 }
 
 func (p *partition) nextComparison(t *topic, count *atomic.Int64) *comparison {
+	p.mu.Lock()
+	defer p.mu.Unlock()
 	to := p.copied.Load()
-	if t.compacted {
+	if t.compacted || p.lapsed {
 		to = p.reached.Load()
 	}
-	asOf := p.caughtUp.Load() // these three are read in the opposite order to that in which they are set
-	if p.lapsed.Swap(false) {
+	if p.lapsed && to >= p.compared.Load() {
 		p.compared.Store(0)
-		p.orphans = nil
+		p.lapsed, p.orphans = false, nil
 	}
-	c := &comparison{partition: p, from: p.compared.Load(), to: to, sparse: t.compacted, cleanedTo: p.settled.Load()}
+	c := &comparison{partition: p, from: p.compared.Load(), to: to, sparse: t.compacted, cleanedTo: p.settled}
+	c.resumes = c.from > 0
 	c.advanced = func(offset int64, events int) {
-		if p.compared.Store(offset); len(p.orphans) == 0 && offset >= p.settled.Load() {
-			p.settled.Store(offset)
-			p.settledAsOf.Store(asOf)
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		if p.compared.Store(offset); len(p.orphans) == 0 && offset >= p.settled && !p.lapsed {
+			p.settled, p.vouched = offset, true
 		}
 		count.Add(int64(events))
 	}
@@ -74,8 +86,11 @@ func (im *importer) checkOrphans() error {
 	return nil
 }
 
+// markFormat is of a mark's metadata, which has the newest epoch that it rests on. A mark without one vouches for nothing.
+const markFormat = "epoch %d to %d"
+
 // recall finds out how far earlier runs have got with some partitions.
-func (im *importer) recall(ctx context.Context, partitions []*partition) error {
+func (im *importer) recall(ctx context.Context, partitions []*partition, finished func(topic string) bool) error {
 	if len(partitions) == 0 {
 		return nil
 	}
@@ -88,29 +103,57 @@ func (im *importer) recall(ctx context.Context, partitions []*partition) error {
 		return err
 	}
 	stored, err := im.target.commits(ctx, []string{progressGroup}, ends)
+	if err != nil {
+		return err
+	}
 	for _, p := range partitions {
 		p.first, p.start, p.trimTo = starts[p.place], starts[p.place], starts[p.place]
-		mark := stored[progressGroup][p.place]
-		asOf, _ := strconv.ParseInt(mark.Metadata, 10, 64) // with none, it was long ago
-		if ends[p.place] == 0 {
-			asOf = time.Now().UnixMilli()
-		}
+		mark, read := stored[progressGroup][p.place], epochEnd{}
 		p.copied.Store(ends[p.place])
-		p.compared.Store(min(ends[p.place], mark.At))
-		p.settled.Store(p.compared.Load())
-		p.caughtUp.Store(asOf)
-		p.settledAsOf.Store(asOf)
+		p.settled = min(ends[p.place], mark.At)
+		if _, err := fmt.Sscanf(mark.Metadata, markFormat, &read.epoch, &read.end); err == nil && !finished(p.topic) && max(mark.At, read.end) <= ends[p.place] {
+			p.noteEpoch(read)
+		}
+	}
+	holding, err := im.source.checkEpochs(ctx, partitions)
+	for _, p := range partitions {
+		if _, holds := holding[p.place]; holds && !p.lapsed {
+			p.compared.Store(p.settled)
+			p.vouched = true
+		}
 	}
 	return err
 }
 
-// remember stores the partitions' marks. Any goroutine may call it.
+// remember stores the partitions' marks, once the source has confirmed their epochs. Any goroutine may call it.
 func (im *importer) remember(ctx context.Context, partitions []*partition) error {
-	var stored kadm.Offsets
-	for _, p := range partitions {
-		stored.Add(kadm.Offset{Topic: p.topic, Partition: p.index, At: p.settled.Load(), LeaderEpoch: -1, Metadata: strconv.FormatInt(p.settledAsOf.Load(), 10)})
-	}
-	return im.insist(ctx, func() error { return im.commits.target.commit(ctx, progressGroup, stored) })
+	return im.insist(ctx, func() error {
+		mark := func(p *partition) (settled int64, vouched bool) {
+			p.mu.Lock()
+			defer p.mu.Unlock()
+			return p.settled, p.vouched
+		}
+		vouchedTo := map[place]int64{} // which is read first, so that the epochs cover it
+		for _, p := range partitions {
+			if settled, vouched := mark(p); vouched {
+				vouchedTo[p.place] = settled
+			}
+		}
+		holding, err := im.commits.source.checkEpochs(ctx, partitions)
+		if err != nil {
+			return err
+		}
+		var stored kadm.Offsets
+		for _, p := range partitions {
+			settled, vouched := mark(p)
+			stands := kadm.Offset{Topic: p.topic, Partition: p.index, At: settled, LeaderEpoch: -1}
+			if read, holds := holding[p.place]; holds && vouched && vouchedTo[p.place] > 0 {
+				stands.At, stands.Metadata = min(settled, vouchedTo[p.place]), fmt.Sprintf(markFormat, read.epoch, read.end)
+			}
+			stored.Add(stands)
+		}
+		return im.commits.target.commit(ctx, progressGroup, stored)
+	})
 }
 
 // forget deletes those marks, and their group unless another import uses it.

@@ -39,7 +39,9 @@ func (im *importer) setGoals(ctx context.Context, partitions []*partition) error
 	im.mu.Lock()
 	defer im.mu.Unlock()
 	for _, p := range partitions {
-		p.goal = goals[p.place]
+		if p.goal != goals[p.place] || im.grewAt.IsZero() {
+			p.goal, im.grewAt = goals[p.place], time.Now()
+		}
 	}
 	return nil
 }
@@ -61,8 +63,7 @@ func (im *importer) aim(ctx context.Context, partitions []*partition) error {
 
 // copyRound copies all that is stable in the source as it begins.
 func (im *importer) copyRound(ctx context.Context) error {
-	began := time.Now()
-	topics, partitions := im.list(false)
+	_, partitions := im.list(false)
 	if err := im.aim(ctx, partitions); err != nil {
 		return err
 	}
@@ -71,10 +72,8 @@ func (im *importer) copyRound(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	for _, t := range topics {
-		for _, p := range t.partitions {
-			p.noteCaughtUp(t, began, time.Now())
-		}
+	for _, p := range partitions {
+		p.reached.Store(p.copied.Load())
 	}
 	return im.trim(ctx, partitions)
 }

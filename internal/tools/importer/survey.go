@@ -6,10 +6,8 @@ import (
 	"encoding/hex"
 	"errors"
 	"maps"
-	"math"
 	"net/url"
 	"slices"
-	"time"
 
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
@@ -201,13 +199,9 @@ func (l *link) isImported(ctx context.Context, at position) (imported bool, err 
 }
 
 func topicOf(p *plan) *topic {
-	const longest = math.MaxInt64 / int64(time.Millisecond)
 	overrides, lost := carry(p.source.settings)
 	settings, _ := catalog.ParseSettings(overrides) // which the target has taken
-	return &topic{
-		name: p.name, lost: lost, finished: p.finished,
-		compacted: settings.Cleaning.On, tombstonesLast: time.Duration(min(settings.Cleaning.TombstoneMillis, longest)) * time.Millisecond,
-	}
+	return &topic{name: p.name, lost: lost, finished: p.finished, compacted: settings.Cleaning.On}
 }
 
 // adopt replaces what the importer knows of its topics. It looks up how far each new partition has been copied and compared.
@@ -230,7 +224,7 @@ func (im *importer) adopt(ctx context.Context, plans []*plan) error {
 		}
 		topics[p.name] = t
 	}
-	if err := im.recall(ctx, fresh); err != nil {
+	if err := im.recall(ctx, fresh, func(name string) bool { return topics[name].finished }); err != nil {
 		return err
 	}
 	for _, name := range slices.Sorted(maps.Keys(im.topics)) {
