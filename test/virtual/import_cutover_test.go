@@ -75,3 +75,57 @@ func TestAFollowerWhoseLastTopicHasGoneFromTheSourceClaimsNoCutover(t *testing.T
 		}
 	})
 }
+
+// holdFollowersCommit returns once a follower is about to copy a change of the group billing in the source.
+func (m *migration) holdFollowersCommit(change func()) (release func()) {
+	m.from.commitOrders("billing", 5)
+	ended, held, released := m.follow(), make(chan struct{}), make(chan struct{})
+	m.target.beforeNext(kmsg.OffsetCommit, "billing", func() { close(held); <-released })
+	change()
+	select {
+	case <-held:
+	case <-time.After(followerLag):
+		m.t.Fatal("the follower sends no commit")
+	}
+	return func() {
+		close(released)
+		m.t.Cleanup(func() { <-ended })
+		time.Sleep(time.Second)
+	}
+}
+
+func TestAPausedFollowerUndoesNoCommitThatWasMadeMeanwhile(t *testing.T) {
+	for name, story := range map[string]func(*migration) (want int64){
+		"by a consumer after the cutover": func(m *migration) int64 {
+			defer m.holdFollowersCommit(func() { m.from.commitOrders("billing", 7) })()
+			m.cutOver()
+			m.to.commitOrders("billing", 10)
+			return 10
+		},
+		"by an operator who goes back to where the follower saw it": func(m *migration) int64 {
+			defer m.holdFollowersCommit(func() { m.from.commitOrders("billing", 7) })()
+			m.cutOver()
+			m.to.commitOrders("billing", 5)
+			return 5
+		},
+		"by the cutover before its unlock": func(m *migration) int64 {
+			release := m.holdFollowersCommit(func() { m.from.commitOrders("billing", 7) })
+			m.from.commitOrders("billing", 9)
+			m.target.beforeNext(kmsg.IncrementalAlterConfigs, "", release)
+			m.cutOver()
+			return 9
+		},
+		"in place of one that it deletes": func(m *migration) int64 {
+			defer m.holdFollowersCommit(func() { m.from.did(m.from.Admin().DeleteGroup(m.t.Context(), "billing")) })()
+			m.to.commitOrders("billing", 5)
+			return 5
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			virtual.Run(t, func(t *testing.T, c *virtual.Cluster) {
+				m := startMigration(t, c)
+				m.to.wantCommit("billing", story(m))
+			})
+		})
+	}
+}

@@ -47,6 +47,8 @@ type CommitRequest struct {
 	Group   string
 	From    Identity
 	Commits []Commit
+	// Replaces has, for each of an import's commits, the offset that it expects to find. Earlier builds ignore it.
+	Replaces []int64 `cbor:",omitzero"`
 	// AsksIfOutdated adds one more to the answer: REBALANCE_IN_PROGRESS if a classic member's assignment is out of date, or nil. Earlier builds ignore it.
 	AsksIfOutdated bool `cbor:",omitempty"`
 	// Unawaited says that the client had hung up when its node read this.
@@ -89,7 +91,9 @@ func (r datedCommit) apply(m *machine, ticket shard.Ticket) error {
 	}
 	errs := make([]error, len(r.Commits))
 	for i, commit := range r.Commits {
-		if errs[i] = g.admitOffset(r.From, commit); errs[i] == nil {
+		if errs[i] = g.admitOffset(r.From, commit); errs[i] == nil && commit.LeaderEpoch == format.ImportedCommit {
+			errs[i] = g.takeImported(r, i, origin)
+		} else if errs[i] == nil {
 			errs[i] = g.takeCommit(r, commit, origin)
 		}
 	}

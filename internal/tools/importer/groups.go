@@ -10,6 +10,7 @@ import (
 
 	"github.com/twmb/franz-go/pkg/kadm"
 	"github.com/twmb/franz-go/pkg/kerr"
+	"github.com/twmb/franz-go/pkg/kmsg"
 	"golang.org/x/sync/errgroup"
 
 	"driftlog/internal/format"
@@ -41,6 +42,9 @@ const (
 	noteStale  = "the source no longer shows some commits that were copied earlier, and those were left alone"
 )
 
+// errOvertaken is for a commit whose group or topic has changed in the target since it was read.
+var errOvertaken = errors.New("its commits keep changing in the target")
+
 // carry takes how far each partition has been copied, and the topics that have been cut over.
 func (c *commitCarrier) carry(ctx context.Context, ends map[place]int64, finished map[string]bool) ([]Group, error) {
 	list := c.source.groups
@@ -55,12 +59,48 @@ func (c *commitCarrier) carry(ctx context.Context, ends map[place]int64, finishe
 	if err != nil {
 		return nil, err
 	}
-	theirs, err := c.theirs(ctx, slices.Compact(slices.Sorted(slices.Values(append(listed.Groups(), namedInFull(c.patterns)...)))), ends)
+	sought := slices.Compact(slices.Sorted(slices.Values(append(listed.Groups(), namedInFull(c.patterns)...))))
+	var groups []*Group
+	for _, name := range slices.Compact(slices.Sorted(slices.Values(append(here.Groups(), sought...)))) {
+		if name != progressGroup {
+			groups = append(groups, &Group{Name: name})
+		}
+	}
+	for left, round := groups, 1; len(left) > 0; round++ {
+		if round > maxRounds {
+			return nil, c.target.groupFailure(left[0].Name, errOvertaken)
+		} else if left, err = c.carryOnce(ctx, left, sought, ends, finished); err != nil {
+			return nil, err
+		}
+	}
+	var carried []Group
+	for _, g := range groups {
+		if state := listed[g.Name].State; g.Commits > 0 && state != "" && state != "Empty" && state != "Dead" {
+			g.note(noteActive)
+		}
+		if g.Commits > 0 || g.Notes != nil {
+			carried = append(carried, *g)
+		}
+	}
+	return carried, nil
+}
+
+// carryOnce returns the groups that were overtaken. The source is asked only about those that are sought, which are sorted.
+//
+// The target is read first, and takes a commit only in place of the one that was read. So no run replaces another's with an older one.
+func (c *commitCarrier) carryOnce(ctx context.Context, groups []*Group, sought []string, ends map[place]int64, finished map[string]bool) (overtaken []*Group, _ error) {
+	var names []string
+	for _, g := range groups {
+		names = append(names, g.Name)
+	}
+	ours, err := c.target.commits(ctx, names, ends)
 	if err != nil {
 		return nil, err
 	}
-	names := slices.Compact(slices.Sorted(slices.Values(slices.AppendSeq(here.Groups(), maps.Keys(theirs)))))
-	ours, err := c.target.commits(ctx, names, ends)
+	theirs, err := c.theirs(ctx, slices.DeleteFunc(names, func(name string) bool {
+		_, is := slices.BinarySearch(sought, name)
+		return !is
+	}), ends)
 	if err != nil {
 		return nil, err
 	}
@@ -68,30 +108,43 @@ func (c *commitCarrier) carry(ctx context.Context, ends map[place]int64, finishe
 	if err != nil {
 		return nil, err
 	}
-	for _, name := range names { // a topic that has been cut over unknown to this run is no longer its to change
-		for _, commits := range []map[place]kadm.Offset{theirs[name], ours[name]} {
-			maps.DeleteFunc(commits, func(at place, _ kadm.Offset) bool { return unlocked[at.topic] && !finished[at.topic] })
-		}
-	}
 	const atOnce = 32
 	var committing errgroup.Group
 	committing.SetLimit(atOnce)
-	groups := make([]Group, len(names))
-	for i, name := range names {
+	again := make([]*Group, len(groups))
+	for i, g := range groups {
+		theirs, ours := theirs[g.Name], ours[g.Name]
+		for _, commits := range []map[place]kadm.Offset{theirs, ours} { // a topic that has been cut over unknown to this run is no longer its to change
+			maps.DeleteFunc(commits, func(at place, _ kadm.Offset) bool { return unlocked[at.topic] && !finished[at.topic] })
+		}
 		committing.Go(func() error {
-			g := &groups[i]
-			g.Name, g.Commits = name, len(theirs[name])
-			if state := listed[name].State; g.Commits > 0 && state != "" && state != "Empty" && state != "Dead" {
-				g.note(noteActive)
+			g.Commits, g.Notes = len(theirs), nil
+			err := c.carryGroup(ctx, g, theirs, ours, ends, finished)
+			if errors.Is(err, kerr.PolicyViolation) {
+				again[i], err = g, nil
 			}
-			if err := c.carryGroup(ctx, g, theirs[name], ours[name], ends, finished); err != nil {
-				return err
-			}
-			return c.withdraw(ctx, g, theirs[name], ours[name], finished)
+			return err
 		})
 	}
 	err = committing.Wait()
-	return slices.DeleteFunc(groups, func(g Group) bool { return g.Commits == 0 && g.Notes == nil }), err
+	return slices.DeleteFunc(again, func(g *Group) bool { return g == nil }), err
+}
+
+func (c *commitCarrier) carryGroup(ctx context.Context, g *Group, theirs, ours map[place]kadm.Offset, ends map[place]int64, finished map[string]bool) error {
+	gone, err := c.withdrawals(ctx, g, theirs, ours, finished)
+	if err != nil {
+		return err
+	}
+	switch err := c.target.replace(ctx, g.Name, append(g.changes(theirs, ours, ends, finished), gone...)); {
+	case errors.Is(err, kerr.UnknownMemberID):
+		g.note(noteMoved)
+	case errors.Is(err, kerr.InvalidGroupID):
+		g.Commits = 0
+		g.note(noteName)
+	default:
+		return err
+	}
+	return nil
 }
 
 func (c *commitCarrier) theirs(ctx context.Context, groups []string, places map[place]int64) (map[string]map[place]kadm.Offset, error) {
@@ -107,19 +160,31 @@ func (g *Group) note(text string) {
 	}
 }
 
-// carryGroup moves a commit back only if it is the importer's own. Any other is from consumers that have moved, and would repeat events.
+// A change is a commit for the target, with what it was decided on.
+type change struct {
+	place
+	offset   int64
+	metadata string
+	premise  format.Premise
+}
+
+// changes moves a commit back only if it is the importer's own. Any other is from consumers that have moved, and would repeat events.
 // After the cutover it moves no other forward either: someone has rewound that group, and it would skip events.
-func (c *commitCarrier) carryGroup(ctx context.Context, g *Group, theirs, ours map[place]kadm.Offset, ends map[place]int64, finished map[string]bool) error {
-	var changes kadm.Offsets
+func (g *Group) changes(theirs, ours map[place]kadm.Offset, ends map[place]int64, finished map[string]bool) (changes []change) {
 	for at, commit := range theirs {
-		if commit.LeaderEpoch = format.ImportedCommit; commit.At > ends[at] { // the source's epochs mean nothing here
-			commit.At = ends[at]
+		has, exists := ours[at]
+		foreign, end := exists && has.LeaderEpoch != format.ImportedCommit, ends[at]
+		if !exists {
+			has.At = format.NoCommit
+		} else if !foreign {
+			end = max(end, has.At) // another run may have copied more
+		}
+		if commit.At > end {
+			commit.At = end
 			g.note(noteBeyond)
 		}
-		has, exists := ours[at]
-		foreign := exists && has.LeaderEpoch != format.ImportedCommit
 		switch {
-		case exists && has.At == commit.At && has.Metadata == commit.Metadata:
+		case has.At == commit.At && has.Metadata == commit.Metadata:
 		case foreign && has.At > commit.At:
 			g.note(noteAhead)
 		case foreign && finished[at.topic]:
@@ -127,24 +192,15 @@ func (c *commitCarrier) carryGroup(ctx context.Context, g *Group, theirs, ours m
 				g.note(noteBehind)
 			}
 		default:
-			changes.Add(commit)
+			changes = append(changes, change{at, commit.At, commit.Metadata, format.Premise{Replaces: has.At, Locked: !finished[at.topic]}})
 		}
 	}
-	switch err := c.target.commit(ctx, g.Name, changes); {
-	case errors.Is(err, kerr.UnknownMemberID):
-		g.note(noteMoved)
-	case errors.Is(err, kerr.InvalidGroupID):
-		g.Commits = 0
-		g.note(noteName)
-	default:
-		return err
-	}
-	return nil
+	return changes
 }
 
-// withdraw deletes the importer's own commits that the source no longer has, as after a group is deleted to make it read again.
+// withdrawals delete the importer's own commits that the source no longer has, as after a group is deleted to make it read again.
 // It leaves those of a topic that has been cut over, or in which the group has committed here: the source is then only being tidied.
-func (c *commitCarrier) withdraw(ctx context.Context, g *Group, theirs, ours map[place]kadm.Offset, finished map[string]bool) error {
+func (c *commitCarrier) withdrawals(ctx context.Context, g *Group, theirs, ours map[place]kadm.Offset, finished map[string]bool) (gone []change, _ error) {
 	moved, stale := map[string]bool{}, map[place]int64{}
 	for at, commit := range ours {
 		moved[at.topic] = moved[at.topic] || commit.LeaderEpoch != format.ImportedCommit
@@ -159,30 +215,49 @@ func (c *commitCarrier) withdraw(ctx context.Context, g *Group, theirs, ours map
 		}
 	}
 	if len(stale) == 0 {
-		return nil
+		return nil, nil
 	}
-	// A listing leaves out the groups that this user may not see, and another run may have copied a newer commit since.
+	// A listing leaves out the groups that this user may not see.
 	now, err := c.theirs(ctx, []string{g.Name}, stale)
 	if errors.Is(err, kerr.GroupAuthorizationFailed) {
 		g.note(noteStale)
-		return nil
-	} else if err != nil {
-		return err
+		return nil, nil
 	}
-	var gone kadm.TopicsSet
-	for at := range stale {
+	for at, offset := range stale {
 		if _, kept := now[g.Name][at]; !kept {
-			gone.Add(at.topic, at.index)
+			gone = append(gone, change{place: at, offset: format.NoCommit, premise: format.Premise{Replaces: offset, Locked: true}})
 		}
 	}
-	deleted, err := kadm.NewClient(c.target.Client).DeleteOffsets(ctx, g.Name, gone)
-	switch err = cmp.Or(err, deleted.Error()); {
-	case errors.Is(err, kerr.GroupSubscribedToTopic), errors.Is(err, kerr.NonEmptyGroup):
-		g.note(noteMoved)
-	case !errors.Is(err, kerr.GroupIDNotFound):
-		return c.target.groupFailure(g.Name, err)
+	return gone, err
+}
+
+// replace stores the commits with no epoch of the source's, since those mean nothing here.
+func (l *link) replace(ctx context.Context, group string, changes []change) (failure error) {
+	if len(changes) == 0 {
+		return nil
 	}
-	return nil
+	req := kmsg.NewPtrOffsetCommitRequest()
+	req.Group = group
+	slices.SortFunc(changes, func(a, b change) int { return a.compare(b.place) })
+	for _, c := range changes {
+		if n := len(req.Topics); n == 0 || req.Topics[n-1].Topic != c.topic {
+			req.Topics = append(req.Topics, kmsg.OffsetCommitRequestTopic{Topic: c.topic})
+		}
+		commit := kmsg.OffsetCommitRequestTopicPartition{Partition: c.index, Offset: c.offset, LeaderEpoch: format.ImportedCommit, Metadata: &c.metadata}
+		commit.UnknownTags.Set(format.PremiseTag, c.premise.Encode())
+		topic := &req.Topics[len(req.Topics)-1]
+		topic.Partitions = append(topic.Partitions, commit)
+	}
+	resp, err := req.RequestWith(ctx, l)
+	if err != nil {
+		return l.groupFailure(group, err)
+	}
+	for _, topic := range resp.Topics {
+		for _, answer := range topic.Partitions {
+			failure = cmp.Or(failure, kerr.ErrorForCode(answer.ErrorCode))
+		}
+	}
+	return l.groupFailure(group, failure)
 }
 
 // commits has only the groups that have some in the places.

@@ -51,10 +51,11 @@ type link struct {
 }
 
 func dial(side string, options []kgo.Opt, known *originals) (*link, error) {
-	const lastWithNames = 12 // later versions take topics' ids, which not every source has
+	const lastWithNames, lastCommitWithNames = 12, 9 // later versions take topics' ids, which not every source has
 	versions := kversion.Stable()
 	versions.SetMaxKeyVersion(kmsg.Fetch.Int16(), lastWithNames)
 	versions.SetMaxKeyVersion(kmsg.Produce.Int16(), lastWithNames)
+	versions.SetMaxKeyVersion(kmsg.OffsetCommit.Int16(), lastCommitWithNames)
 	client, err := kgo.NewClient(append(slices.Clip(options),
 		kgo.MaxVersions(versions), kgo.ClientID(format.ImporterClientID), kgo.MetadataMinAge(250*time.Millisecond), kgo.RetryTimeout(requestTimeout))...)
 	return &link{Client: client, side: side, originals: known}, err
