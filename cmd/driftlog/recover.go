@@ -145,6 +145,9 @@ func printRecovery(w io.Writer, r *recovery.Report) {
 			fmt.Fprintf(w, text+"\n", args...)
 		}
 	}
+	for _, p := range r.Partitions {
+		note(p.Expired > 0, "Partition %d of %q also gives up offsets %s: they are past their retention, and the copy lacks some.", p.Partition, p.Topic, offsets(p.Start-p.Expired, p.Start))
+	}
 	note(r.LostPartitions > 0, "%d partitions are lost with the part of the catalog that made them.", r.LostPartitions)
 	note(len(r.DeletedTopics) > 0, "These topics had been deleted, and stay so: %q.", r.DeletedTopics)
 	note(len(r.TrashedTopics) > 0, `These topics are in the trash, for a day at least: %q. If one had been brought back, do that again with "driftlog topic undelete".`, r.TrashedTopics)

@@ -176,6 +176,7 @@ func contents(bucket store.Bucket) map[string]string {
 type datedBucket struct {
 	store.Bucket
 	dates map[string]time.Time
+	now   time.Time
 }
 
 func (b datedBucket) List(ctx context.Context, prefix, after string, limit int) ([]store.Object, error) {
@@ -184,6 +185,13 @@ func (b datedBucket) List(ctx context.Context, prefix, after string, limit int) 
 		objects[i].Modified = b.dates[objects[i].Key]
 	}
 	return objects, err
+}
+
+func (b datedBucket) Time() time.Time { return b.now }
+
+// dated shows a bucket with the copy's dates, at the time of the recovery.
+func (c *laggingCopy) dated(bucket store.Bucket) store.Bucket {
+	return datedBucket{bucket, c.dates, clockZero.Add(c.disaster)}
 }
 
 func (c *laggingCopy) reusesOffsets() bool { return c.number%4 == 3 }
@@ -214,9 +222,9 @@ func (m *mortal) Delete(context.Context, []string) error { m.deleted.Store(true)
 func (c *laggingCopy) run(writes int64, apply bool) *recovery.Report {
 	ctx, kill := context.WithCancel(background)
 	defer kill()
-	bucket, options := &mortal{Bucket: datedBucket{c.current, c.dates}, copy: c, kill: kill}, recovery.Options{MaxLag: c.maxLag, ReuseOffsets: c.reusesOffsets()}
+	bucket, options := &mortal{Bucket: c.dated(c.current), copy: c, kill: kill}, recovery.Options{MaxLag: c.maxLag, ReuseOffsets: c.reusesOffsets()}
 	if bucket.writesLeft.Store(writes); c.versioned {
-		options.WithDeleted = datedBucket{c.withDeleted, c.dates}
+		options.WithDeleted = c.dated(c.withDeleted)
 	}
 	plan, err := recovery.Examine(ctx, bucket, options)
 	if err == nil && apply {

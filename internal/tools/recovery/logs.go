@@ -34,7 +34,8 @@ type log struct {
 	// Its extent is one of the candidates.
 	extent
 	candidates []extent
-	known      int64
+	// trimmedTo is the last start that the old cluster is known to have had.
+	trimmedTo, known int64
 	reach
 
 	// cut is where its old events end, and end where new ones begin: see skip.go.
@@ -113,16 +114,16 @@ func (p *Plan) findLog(ctx context.Context, l *log) error {
 	var candidates []extent
 	for i, s := range slices.Backward(l.states) {
 		if s.root != nil && !slices.ContainsFunc(l.states[i+1:], func(later sighting) bool { return later.root.Equal(s.root) }) {
-			candidate, sections, err := p.check(ctx, l, s.root)
+			extents, sections, err := p.check(ctx, l, s.root)
 			if err != nil {
 				return err
 			}
-			candidates, all = append(candidates, candidate), append(all, sections...)
+			candidates, all = append(candidates, extents...), append(all, sections...)
 		}
 	}
 	all = append(all, l.runs...)
 	slices.SortStableFunc(all, func(a, b piece) int { return cmp.Compare(a.Base, b.Base) })
-	candidates = append(candidates, extent{start: l.start, packed: l.start}, p.afterExpiry(l, all))
+	candidates = append(candidates, extent{start: l.start, packed: l.start}, p.afterSizeLimit(l, all), p.afterUndatedLoss(l, all))
 	for i, c := range candidates {
 		c.tail, c.whole = all.from(c.packed)
 		l.candidates = append(l.candidates, c)
@@ -156,7 +157,7 @@ func (p *Plan) gather(l *log) {
 	slices.SortStableFunc(l.states, func(a, b sighting) int {
 		return cmp.Or(cmp.Compare(a.leaderEpoch, b.leaderEpoch), cmp.Compare(a.End, b.End))
 	})
-	if len(l.states) > 0 {
+	if l.trimmedTo = l.start; len(l.states) > 0 {
 		l.latest = l.states[len(l.states)-1]
 		l.lane = l.latest.lane
 	}
@@ -180,9 +181,9 @@ func (p *Plan) recentSections(ctx context.Context, l *log) (sections pieces, err
 	return sections, nil
 }
 
-// check finds how far a root is whole, and the sections of it that are there.
-func (p *Plan) check(ctx context.Context, l *log, root *format.Root) (e extent, sections pieces, err error) {
-	e = extent{root: root, start: l.start, packed: l.start}
+// check finds how far a root is whole from the start, and from the last expired pack that is missing. It returns the sections that are there too.
+func (p *Plan) check(ctx context.Context, l *log, root *format.Root) (extents []extent, sections pieces, err error) {
+	e := extent{root: root, start: l.start, packed: l.start}
 	// A stand-in leads to a segment, which the new cluster does not have. So from the first on all is packed anew.
 	standIns := slices.ContainsFunc(p.lanes, func(lane *lane) bool { return lane.setAside })
 	broken := false
@@ -208,11 +209,14 @@ func (p *Plan) check(ctx context.Context, l *log, root *format.Root) (e extent, 
 			sections = append(sections, piece{Ref: ref})
 		}
 		switch {
+		case !there && p.expired(l, ref.Stamp): // a lifecycle rule takes packs in any order
+			if len(extents) == 0 && e.packed > e.start {
+				extents = append(extents, e)
+			}
+			e.start, e.packed, broken = ref.End, ref.End, false
 		case broken:
 		case stays && ref.Base <= e.packed:
 			e.packed = ref.End
-		case !there && e.packed == e.start && p.expired(l, ref.Stamp):
-			e.start, e.packed = ref.End, ref.End
 		default:
 			broken = true
 		}
@@ -221,41 +225,12 @@ func (p *Plan) check(ctx context.Context, l *log, root *format.Root) (e extent, 
 	if err = p.packs.leaves(ctx, root.Base.Refs, l.start, enter, visit); err == nil {
 		err = p.packs.leaves(ctx, root.Refs, max(l.start, root.LogFrom()), enter, visit)
 	}
-	return e, sections, err
+	return append(extents, e), sections, err
 }
 
 // doubts reports whether a page may lead to a pack that is missing.
 func (p *Plan) doubts(page format.Ref) bool {
 	return !p.TrustOldPacks || page.Stamp >= p.newest-p.MaxLag.Milliseconds() || p.packs.recent[page.Pack] != nil
-}
-
-// expired reports whether retention has passed events of some age, so that the start may have without the copy's knowing.
-func (p *Plan) expired(l *log, stamp int64) bool {
-	millis := l.topic.Settings.Retention().Millis
-	return millis >= 0 && p.newest+clockSkew-stamp >= millis
-}
-
-// afterExpiry begins at the last unbroken stretch of pieces, if retention by size would have given up all that is before it anyway.
-func (p *Plan) afterExpiry(l *log, all pieces) extent {
-	none := extent{start: l.start, packed: l.start}
-	for _, first := range all {
-		if first.Base <= l.start {
-			continue
-		}
-		tail, end := all.from(first.Base)
-		var bytes, at int64 = 0, first.Base
-		for _, s := range tail {
-			if s.Base == at {
-				bytes += cmp.Or(s.Bytes, s.Length)
-			}
-			at = s.End
-		}
-		if limit := l.topic.Settings.Retention().Bytes; limit >= 0 && bytes >= limit && end == l.known {
-			return extent{start: first.Base, packed: first.Base}
-		}
-		break
-	}
-	return none
 }
 
 // from returns pieces that cover as much as can be from an offset on, and where that ends. They must be in the order of their bases.

@@ -10,7 +10,7 @@
 //	recovery.go      [Examine] makes a [Plan] from the steps below, and writes nothing
 //	catalog.go       the topics, users and ACLs
 //	lanes.go         folds as much of each lane as is there
-//	logs.go          how far each partition is whole; packs.go reads indexes and batches
+//	logs.go          how far each partition is whole; packs.go reads indexes and batches, and expiry.go says which are not missed
 //	shards.go        what groups and transactions did
 //	horizon.go       up to when each log and shard is proven to lack nothing
 //	transactions.go  cuts the logs back until each transaction is whole or absent; scan.go finds their parts,

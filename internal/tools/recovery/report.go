@@ -55,6 +55,8 @@ type Partition struct {
 	Start     int64  `json:"start"`
 	End       int64  `json:"end"`
 	KnownEnd  int64  `json:"known_end"`
+	// Expired is how many offsets before Start the old cluster may still have had. They are past their retention, and the copy lacks some.
+	Expired int64 `json:"expired"`
 	// ForTransactions is how many of the lost offsets are in the bucket, and are cut so that no transaction is half visible.
 	ForTransactions int64 `json:"cut_for_transactions"`
 	// Markers follow End, and close the transactions that are open there.
@@ -90,7 +92,10 @@ func (p *Plan) describe(ctx context.Context) error {
 		p.Report.RaisedTo = p.writeVersion()
 	}
 	for _, l := range p.order {
-		p.Report.Partitions = append(p.Report.Partitions, Partition{l.topic.Label(), l.name.Index, l.start, l.cut, l.known, l.whole - l.cut, len(l.openAtCut()), l.end})
+		p.Report.Partitions = append(p.Report.Partitions, Partition{
+			Topic: l.topic.Label(), Partition: l.name.Index, Start: l.start, End: l.cut, KnownEnd: l.known, Expired: l.start - l.trimmedTo,
+			ForTransactions: l.whole - l.cut, Markers: len(l.openAtCut()), Next: l.end,
+		})
 	}
 	for _, topic := range p.catalog.AllKept() {
 		if p.logs[format.Partition{Topic: topic.ID}] == nil {
