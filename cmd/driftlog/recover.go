@@ -92,7 +92,7 @@ func (f recoverFlags) run(ctx context.Context, progress io.Writer) (_ *recovery.
 			return nil, err
 		}
 	}
-	f.options.WithDeleted, f.options.TrustOldPacks = deletedIn(ctx, bucket, progress), !f.wholeLog
+	f.options.Versions, f.options.TrustOldPacks = versionsOf(ctx, bucket, progress), !f.wholeLog
 	plan, err := recovery.Examine(ctx, bucket, f.options)
 	if err == nil && f.yes {
 		err = plan.Apply(ctx)
@@ -103,8 +103,8 @@ func (f recoverFlags) run(ctx context.Context, progress io.Writer) (_ *recovery.
 	return &plan.Report, nil
 }
 
-// deletedIn returns nil unless the bucket keeps versions.
-func deletedIn(ctx context.Context, bucket store.Bucket, progress io.Writer) store.Bucket {
+// versionsOf returns nil unless the bucket keeps versions.
+func versionsOf(ctx context.Context, bucket store.Bucket, progress io.Writer) store.Versions {
 	b, isS3 := bucket.(*s3.Bucket)
 	if !isS3 {
 		if _, mayKeep := bucket.(remote.SoftDeleter); mayKeep {
@@ -121,7 +121,7 @@ func deletedIn(ctx context.Context, bucket store.Bucket, progress io.Writer) sto
 	if versioning == "" {
 		return nil
 	}
-	return b.WithDeleted()
+	return b
 }
 
 func printRecovery(w io.Writer, r *recovery.Report) {
@@ -162,6 +162,8 @@ func printRecovery(w io.Writer, r *recovery.Report) {
 	note(r.CatalogShort, "Some changes after that time are known to be.")
 	note(r.Secured, "Clients must log in, as before.")
 	note(r.RaisedTo > 0, "Logins by token or merged batches need write version %d, and the copy of the catalog ends before that raise. The new cluster begins at that version.", r.RaisedTo)
+	note(r.Drills > 0, "%d earlier recoveries were deleted from this bucket, and are passed over.", r.Drills)
+	note(!r.ForkedBy.IsZero(), "The bucket had been put back to a backup by %s. Nothing that was deleted before then is used.", r.ForkedBy.Format(time.RFC3339))
 	note(r.UndeletedPacks > 0, "%d deleted packs come back from their earlier versions.", r.UndeletedPacks)
 	note(!r.Recovered, "Nothing has been changed. Once the replication is stopped, run this again with --yes.")
 	note(r.Recovered, "%d packs with lost events, and this report, are in %s. Old segments stay where they are.", r.SetAsidePacks, r.SetAsideIn)

@@ -94,11 +94,12 @@ type laggingCopy struct {
 	// deletes says that those are replicated too, and versioned that what they delete can still be read.
 	deletes, versioned bool
 	mark               format.Mark
-	// maxLag is what the operator says, and dates are those that the copy shows for its objects.
+	// maxLag is what the operator says.
 	maxLag time.Duration
-	dates  map[string]time.Time
 
-	current, withDeleted *driver.Memory
+	// current dates each change by clock.
+	current *driver.VersionedMemory
+	clock   time.Time
 	// late are the puts that had not arrived.
 	late    []objectChange
 	report  *recovery.Report
@@ -116,7 +117,7 @@ func (c *laggingCopy) draw() {
 	r := c.random
 	c.disaster, c.lag = c.now/4+time.Duration(r.Int64N(int64(c.now*3/4))), pick(r, 0, 300*ms, time.Second, 3*time.Second, 10*time.Second, 30*time.Second)
 	c.share, c.slowKeys = pick(r, 0.01, 0.1, 1, 1), pick(r, "", "", "", "", "packs/", "checkpoints/", "catalog/", "epochs/", "segments/00000", "segments/00001", "/00000/", "/00001/")
-	c.deletes, c.current, c.withDeleted = r.IntN(2) == 0, driver.NewMemory(), driver.NewMemory()
+	c.deletes, c.current = r.IntN(2) == 0, driver.NewVersionedMemory(func() time.Time { return c.clock })
 	c.versioned = c.deletes && r.IntN(2) == 0
 	if r.IntN(4) > 0 {
 		marker := format.EncodeMark(format.Nonce{byte(c.number), 1})
@@ -124,7 +125,7 @@ func (c *laggingCopy) draw() {
 		c.arrive(format.MarkKey, marker)
 	}
 	c.arrive(format.ClusterKey, format.Cluster{ID: c.mark.NewID()}.Encode())
-	if c.maxLag, c.dates = recovery.DefaultMaxLag, map[string]time.Time{}; c.lag == 0 && r.IntN(2) == 0 {
+	if c.maxLag = recovery.DefaultMaxLag; c.lag == 0 && r.IntN(2) == 0 {
 		c.maxLag = 0
 	}
 	dating := r.IntN(3) // an object has the original's date, that of its arrival, or that of a later copy
@@ -136,14 +137,14 @@ func (c *laggingCopy) draw() {
 		switch key := c.mark.Stored(change.key); {
 		case change.at > c.disaster || change.key == format.ClusterKey || change.data == nil && !c.deletes:
 		case change.at+delay <= c.disaster || change.key == format.CatalogKey(0):
-			if c.arrive(key, change.data); change.data != nil {
-				c.dates[key] = clockZero.Add([]time.Duration{change.at, change.at + delay, c.disaster + time.Hour}[dating]).Truncate(time.Second)
-			}
+			c.clock = clockZero.Add([]time.Duration{change.at, change.at + delay, c.disaster + time.Hour}[dating]).Truncate(time.Second)
+			c.arrive(key, change.data)
 		case change.data != nil:
 			c.late = append(c.late, objectChange{key: key, data: change.data})
 		}
 	}
 	c.late = append(c.late, objectChange{key: format.ClusterKey, data: format.Cluster{ID: c.mark.NewID()}.Encode()})
+	c.clock = clockZero.Add([]time.Duration{c.disaster, c.disaster, c.disaster + time.Hour}[dating] + time.Second)
 	if c.versioned && r.IntN(2) == 0 {
 		c.deleteByMistake(pick(r, 0.05, 0.5, 1))
 	}
@@ -154,7 +155,7 @@ func (c *laggingCopy) arrive(key string, data []byte) {
 		_ = c.current.Delete(background, []string{key})
 		return
 	}
-	_, _ = c.current.Put(background, key, [][]byte{data}), c.withDeleted.Put(background, key, [][]byte{data})
+	_ = c.current.Put(background, key, [][]byte{data})
 }
 
 func (c *laggingCopy) deleteByMistake(share float64) {
@@ -173,36 +174,14 @@ func contents(bucket store.Bucket) map[string]string {
 	return all
 }
 
-type datedBucket struct {
-	store.Bucket
-	dates map[string]time.Time
-	now   time.Time
-}
-
-func (b datedBucket) List(ctx context.Context, prefix, after string, limit int) ([]store.Object, error) {
-	objects, err := b.Bucket.List(ctx, prefix, after, limit)
-	for i := range objects {
-		objects[i].Modified = b.dates[objects[i].Key]
-	}
-	return objects, err
-}
-
-func (b datedBucket) Time() time.Time { return b.now }
-
-// dated shows a bucket with the copy's dates, at the time of the recovery.
-func (c *laggingCopy) dated(bucket store.Bucket) store.Bucket {
-	return datedBucket{bucket, c.dates, clockZero.Add(c.disaster)}
-}
-
 func (c *laggingCopy) reusesOffsets() bool { return c.number%4 == 3 }
 
 // hasHistory reports whether the copy surely has the lanes from their beginning.
 func (c *laggingCopy) hasHistory() bool { return (!c.deletes || c.versioned) && c.lag <= time.Second }
 
-// A mortal bucket ends its user after so many writes. It has versioning, and refuses to delete.
+// A mortal bucket ends its user after so many writes. It refuses to delete.
 type mortal struct {
 	store.Bucket
-	copy       *laggingCopy
 	writesLeft atomic.Int64
 	kill       context.CancelFunc
 	deleted    atomic.Bool
@@ -213,7 +192,7 @@ func (m *mortal) Put(ctx context.Context, key string, body [][]byte) error {
 		m.kill()
 		return context.Canceled
 	}
-	return errors.Join(m.Bucket.Put(ctx, key, body), m.copy.withDeleted.Put(ctx, key, body))
+	return m.Bucket.Put(ctx, key, body)
 }
 
 func (m *mortal) Delete(context.Context, []string) error { m.deleted.Store(true); return nil }
@@ -222,9 +201,9 @@ func (m *mortal) Delete(context.Context, []string) error { m.deleted.Store(true)
 func (c *laggingCopy) run(writes int64, apply bool) *recovery.Report {
 	ctx, kill := context.WithCancel(background)
 	defer kill()
-	bucket, options := &mortal{Bucket: c.dated(c.current), copy: c, kill: kill}, recovery.Options{MaxLag: c.maxLag, ReuseOffsets: c.reusesOffsets()}
+	bucket, options := &mortal{Bucket: c.current, kill: kill}, recovery.Options{MaxLag: c.maxLag, ReuseOffsets: c.reusesOffsets()}
 	if bucket.writesLeft.Store(writes); c.versioned {
-		options.WithDeleted = c.dated(c.withDeleted)
+		options.Versions = c.current
 	}
 	plan, err := recovery.Examine(ctx, bucket, options)
 	if err == nil && apply {

@@ -2,9 +2,8 @@ package s3
 
 import (
 	"context"
-	"errors"
-	"slices"
 	"strings"
+	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
@@ -12,52 +11,41 @@ import (
 	"driftlog/internal/store"
 )
 
-// WithDeleted returns a view of a bucket with versioning in which each deleted object is as it last was. It is only for reading.
-func (b *Bucket) WithDeleted() store.Bucket { return withDeleted{b} }
-
-type withDeleted struct{ *Bucket }
-
-func (b withDeleted) Get(ctx context.Context, key string, r store.Range) ([]byte, error) {
-	data, err := b.Bucket.Get(ctx, key, r)
-	if !errors.Is(err, store.ErrNotFound) {
-		return data, err
-	}
-	objects, versions, err := b.lastVersions(ctx, key, "", 1)
-	if err != nil {
-		return nil, err
-	} else if len(objects) == 0 || objects[0].Key != key {
-		return nil, store.ErrNotFound
-	}
-	return b.get(ctx, key, versions[0], r)
+// GetVersion is that of [store.Versions].
+func (b *Bucket) GetVersion(ctx context.Context, key, id string, r store.Range) ([]byte, error) {
+	return b.get(ctx, key, &id, r)
 }
 
-func (b withDeleted) List(ctx context.Context, prefix, after string, limit int) ([]store.Object, error) {
-	after, _, _ = store.ParseCursor(after)
-	objects, _, err := b.lastVersions(ctx, prefix, after, limit)
-	return objects, err
-}
-
-// lastVersions relies on S3's order: by key, and each key's newest version first.
-func (b withDeleted) lastVersions(ctx context.Context, prefix, after string, limit int) (objects []store.Object, versions []*string, err error) {
-	in := s3.ListObjectVersionsInput{Bucket: &b.name, Prefix: b.key(prefix)}
+// ListVersions relies on S3's order: by key, and each key's newest version first. A page may end within a key, which is then left to the next call.
+func (b *Bucket) ListVersions(ctx context.Context, prefix, after string) (keys []store.KeyHistory, more bool, err error) {
+	in, deleted := s3.ListObjectVersionsInput{Bucket: &b.name, Prefix: b.key(prefix)}, map[string]time.Time{}
 	if after != "" {
 		in.KeyMarker = b.key(after)
 	}
-	for len(objects) < limit {
+	for more = true; more && len(keys) < 2; {
 		page, err := b.api.ListObjectVersions(ctx, &in)
 		if err != nil {
-			return nil, nil, b.explain(err)
+			return nil, false, b.explain(err)
 		}
-		for _, v := range page.Versions {
-			if key := strings.TrimPrefix(aws.ToString(v.Key), b.prefix); key > after && len(objects) < limit {
-				objects = append(objects, store.Object{Key: key, Size: aws.ToInt64(v.Size), Modified: aws.ToTime(v.LastModified)})
-				after, versions = key, append(versions, v.VersionId)
+		for _, marker := range page.DeleteMarkers {
+			if aws.ToBool(marker.IsLatest) {
+				deleted[aws.ToString(marker.Key)] = aws.ToTime(marker.LastModified)
 			}
 		}
-		if !aws.ToBool(page.IsTruncated) {
-			break
+		for _, v := range page.Versions {
+			key := strings.TrimPrefix(aws.ToString(v.Key), b.prefix)
+			if key > after {
+				after, keys = key, append(keys, store.KeyHistory{Deleted: deleted[aws.ToString(v.Key)]})
+			}
+			if len(keys) > 0 && key == after {
+				last, object := &keys[len(keys)-1], store.Object{Key: key, Size: aws.ToInt64(v.Size), Modified: aws.ToTime(v.LastModified)}
+				last.Versions = append(last.Versions, store.Version{Object: object, ID: aws.ToString(v.VersionId)})
+			}
 		}
-		in.KeyMarker, in.VersionIdMarker = page.NextKeyMarker, page.NextVersionIdMarker
+		more, in.KeyMarker, in.VersionIdMarker = aws.ToBool(page.IsTruncated), page.NextKeyMarker, page.NextVersionIdMarker
 	}
-	return slices.Clip(objects), versions, nil
+	if more {
+		keys = keys[:len(keys)-1]
+	}
+	return keys, more, nil
 }

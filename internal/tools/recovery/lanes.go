@@ -22,6 +22,7 @@ type lane struct {
 	// checkpoints are the ones after state that have not been tried, the oldest first.
 	checkpoints []format.Position
 	opens       map[format.Epoch]*format.Open
+	signatures  map[format.Epoch]signature
 	// committed has, for each epoch, a slot before which all are known to have been.
 	committed map[format.Epoch]format.Slot
 	lastEpoch format.Epoch
@@ -122,7 +123,7 @@ func (p *Plan) addLanes(count int) {
 	for id := format.LaneID(len(p.lanes)); int(id) < count; id++ {
 		p.lanes = append(p.lanes, &lane{
 			id: id, client: p.source, state: fold.NewState(id), opens: map[format.Epoch]*format.Open{}, committed: map[format.Epoch]format.Slot{},
-			partitions: map[format.Partition]*sightings{}, announced: map[format.PackID]bool{}, hosting: map[format.Shard]*stay{},
+			partitions: map[format.Partition]*sightings{}, announced: map[format.PackID]bool{}, hosting: map[format.Shard]*stay{}, signatures: map[format.Epoch]signature{},
 		})
 	}
 }
@@ -226,7 +227,7 @@ func (l *lane) begin(ctx context.Context, lagMillis int64) error {
 			after = object.Key
 		}
 		for more = len(listed) == store.MaxListKeys; probe < len(all); probe += probe/2 + 1 {
-			root, err := fold.GetRoot(ctx, l.client, store.Live, format.CheckpointKey(l.id, all[probe]))
+			root, err := l.checkpoint(ctx, all[probe])
 			if unusable(err) {
 				continue
 			} else if err != nil {
@@ -271,7 +272,7 @@ func (l *lane) jumpUpTo(ctx context.Context, limit format.Position) (jumped bool
 		if l.checkpoints = l.checkpoints[1:]; !l.state.Next.Before(next) {
 			continue
 		}
-		root, err := fold.GetRoot(ctx, l.client, store.Live, format.CheckpointKey(l.id, next))
+		root, err := l.checkpoint(ctx, next)
 		if err == nil {
 			l.gaps++
 			return true, l.jump(root)
@@ -280,6 +281,15 @@ func (l *lane) jumpUpTo(ctx context.Context, limit format.Position) (jumped bool
 		}
 	}
 	return false, nil
+}
+
+func (l *lane) checkpoint(ctx context.Context, next format.Position) (*format.Checkpoint, error) {
+	key := format.CheckpointKey(l.id, next)
+	root, err := fold.GetRoot(ctx, l.client, store.Live, key)
+	if err != nil {
+		return nil, err
+	}
+	return root, l.vouch(ctx, key, root.Nonce, next)
 }
 
 func (l *lane) jump(root *format.Checkpoint) error {
@@ -362,7 +372,11 @@ func (l *lane) foldPage(ctx context.Context, listed []store.Object) error {
 		if err != nil || s.segment == nil {
 			continue
 		}
-		l.proves(format.Position{Epoch: s.at.Epoch, Slot: s.segment.Committed})
+		reached := format.Position{Epoch: s.at.Epoch, Slot: s.segment.Committed}
+		if err = l.vouch(ctx, format.SlotKey(l.id, s.at), s.segment.Nonce, reached); err != nil {
+			break
+		}
+		l.proves(reached)
 		if err = l.advance(ctx, s.at); err == nil && l.state.Next == s.at {
 			err = format.InObject(format.SlotKey(l.id, s.at), l.apply(s))
 		} else {

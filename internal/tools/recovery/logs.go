@@ -9,6 +9,7 @@ import (
 
 	"driftlog/internal/catalog"
 	"driftlog/internal/format"
+	"driftlog/internal/store"
 )
 
 // A log is as much of one partition as is whole: an index of old packs that stay where they are, and a tail that is packed anew.
@@ -64,7 +65,7 @@ var errIncomplete = errors.New("--max-lag 0 is for a bucket that is complete, an
 func (p *Plan) findLogs(ctx context.Context) error {
 	dropped := map[format.TopicID]bool{}
 	for _, l := range p.lanes {
-		if err := p.packs.listRecent(ctx, l.id, l.firstPack, !p.TrustOldPacks); err != nil {
+		if err := p.packs.listRecent(ctx, l.id, l.firstPack, !p.TrustOldPacks, func(id format.PackID) (bool, error) { return p.trusts(ctx, id) }); err != nil {
 			return err
 		}
 		for _, topic := range l.dropped {
@@ -96,6 +97,20 @@ func (p *Plan) findLogs(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// trusts reports whether to take a pack's own word for what it holds. An index that leads to one has its checksum.
+func (p *Plan) trusts(ctx context.Context, id format.PackID) (bool, error) {
+	l := p.lanes[id.Lane]
+	switch {
+	case id.Epoch > p.packs.firstEpoch && id.Epoch%format.RecoveryEpochs == 0, id.Epoch >= max(l.lastEpoch, p.packs.firstEpoch)+format.RecoveryEpochs:
+		return false, nil // a recovery that was stopped or undone has left it, with markers where the old cluster had events
+	case p.Versions == nil || l.announced[id] || !l.started || l.gaps > 0:
+		return true, nil
+	}
+	// One that a whole chain does not speak of, and that has been deleted, may be another history's.
+	got := get(ctx, p.current, id.Key(), store.Range{Length: 1})
+	return !got.Absent(), got.Err
 }
 
 func (p *Plan) lacksObjects() bool {

@@ -60,7 +60,7 @@ func (o *once[K, V]) get(key K, read func() (V, error)) (V, error) {
 }
 
 // listRecent finds the packs that a lane has written since some pack. Any has only committed events, announced or not.
-func (x *packs) listRecent(ctx context.Context, lane format.LaneID, first format.PackID, oldToo bool) error {
+func (x *packs) listRecent(ctx context.Context, lane format.LaneID, first format.PackID, oldToo bool, trusts func(format.PackID) (bool, error)) error {
 	if first.Epoch < x.firstEpoch {
 		first = format.PackID{Epoch: x.firstEpoch} // earlier ones may have events that the last recovery cut
 	}
@@ -89,14 +89,16 @@ func (x *packs) listRecent(ctx context.Context, lane format.LaneID, first format
 	if err != nil {
 		return err
 	}
-	// A recovery that was stopped has left packs too, with markers where the old cluster had events.
-	listed := slices.DeleteFunc(slices.Concat(spreads...), func(object store.Object) bool {
-		id, ours := format.ParsePackKey(object.Key)
-		return !ours || id.Epoch > x.firstEpoch && id.Epoch%format.RecoveryEpochs == 0
-	})
+	listed := slices.Concat(spreads...)
 	notices := make([]*format.PackNotice, len(listed))
 	err = each(listed, requestsAtOnce, func(i int, object store.Object) (err error) {
-		notices[i], err = x.describe(ctx, object)
+		id, ours := format.ParsePackKey(object.Key)
+		if ours {
+			ours, err = trusts(id)
+		}
+		if ours && err == nil {
+			notices[i], err = x.describe(ctx, object)
+		}
 		return format.InObject(object.Key, unlessUnusable(err))
 	})
 	for _, notice := range notices {

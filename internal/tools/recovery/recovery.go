@@ -8,6 +8,7 @@
 // # Where to start
 //
 //	recovery.go      [Examine] makes a [Plan] from the steps below, and writes nothing
+//	histories.go     which deleted objects are this history's; deleted.go reads them
 //	catalog.go       the topics, users and ACLs
 //	lanes.go         folds as much of each lane as is there
 //	logs.go          how far each partition is whole; packs.go reads indexes and batches, and expiry.go says which are not missed
@@ -55,8 +56,8 @@ type Options struct {
 	TrustOldPacks bool
 	// ReuseOffsets keeps offsets dense, though a consumer that stands past the cut then skips new events.
 	ReuseOffsets bool
-	// WithDeleted shows the bucket's deleted objects too. It is nil unless the bucket has versioning.
-	WithDeleted store.Bucket
+	// Versions is nil unless the bucket has versioning.
+	Versions store.Versions
 	// Security becomes the cluster's if the catalog that is left asks for no login.
 	Security format.Security
 	// NoSecurity vouches that the cluster asked for none.
@@ -68,8 +69,8 @@ type Plan struct {
 	Report Report
 
 	Options
-	bucket store.Bucket
-	mark   format.Mark
+	lineage
+	mark format.Mark
 	// The raw clients see keys as they are stored, and the others the old cluster's. The sources see what has been deleted too.
 	raw, rawSource, source, current store.Client
 
@@ -101,23 +102,45 @@ func clientOf(bucket store.Bucket, mark format.Mark) store.Client {
 
 // Examine finds the latest state that is whole. No node may be using the bucket: see [AwaitStillness].
 func Examine(ctx context.Context, bucket store.Bucket, opts Options) (*Plan, error) {
-	p := &Plan{Options: opts, bucket: bucket, raw: store.Impatient(driver.NewDriver(bucket, driver.DriverOptions{}))}
-	source := cmp.Or(opts.WithDeleted, bucket)
-	p.rawSource = store.Impatient(driver.NewDriver(source, driver.DriverOptions{}))
-	mark, used, err := roster.ReadMark(ctx, p.rawSource)
+	n := lineage{bucket: bucket, versions: opts.Versions}
+	if err := n.findDrills(ctx); err != nil {
+		return nil, err
+	}
+	source := rawClientOf(n.view())
+	mark, used, err := roster.ReadMark(ctx, source)
 	if err != nil {
 		return nil, err
 	} else if !used {
 		return nil, ErrEmpty
 	}
-	p.mark, p.source, p.current = mark, clientOf(source, mark), clientOf(bucket, mark)
+	var p *Plan
+	err = n.findFork(ctx, source, mark)
+	for again := err == nil; again; {
+		p, err = examine(ctx, n, mark, opts)
+		c, contradicts := errors.AsType[contradiction](err)
+		if again = false; contradicts {
+			if again, err = n.settle(ctx, mark, c); !again {
+				err = cmp.Or(err, error(c))
+			}
+		}
+	}
+	if err != nil {
+		var names driver.KeyNames
+		names.UseMark(mark)
+		return nil, names.InError(err)
+	}
+	return p, nil
+}
+
+func examine(ctx context.Context, n lineage, mark format.Mark, opts Options) (*Plan, error) {
+	bucket := n.bucket
+	p := &Plan{Options: opts, lineage: n, mark: mark, raw: rawClientOf(bucket), rawSource: rawClientOf(n.view())}
+	p.source, p.current = clientOf(n.view(), mark), clientOf(bucket, mark)
 	p.packs = newPacks(p.source)
 	steps := []func(context.Context) error{p.readCatalog, p.readLanes, p.settleSecurity, p.findLogs, p.readShards, p.settleTransactions, p.describe}
 	for _, step := range steps {
 		if err := step(ctx); err != nil {
-			var names driver.KeyNames
-			names.UseMark(mark)
-			return nil, names.InError(err)
+			return nil, err
 		}
 	}
 	return p, nil
@@ -129,7 +152,7 @@ var ErrLive = errors.New("the bucket is in use")
 // AwaitStillness returns ErrLive if a heartbeat changes. A copy has recent ones that never will, so it may take a beat to tell.
 func AwaitStillness(ctx context.Context, bucket store.Bucket, waiting func(time.Duration)) error {
 	const beat, look = 12 * time.Second, 500 * time.Millisecond
-	client, beats := store.Impatient(driver.NewDriver(bucket, driver.DriverOptions{})), map[format.NodeID]uint64{}
+	client, beats := rawClientOf(bucket), map[format.NodeID]uint64{}
 	for waited := time.Duration(0); waited <= beat; waited += look {
 		census, err := roster.PreviewCensus(ctx, client, time.Now)
 		if err != nil || len(census) == 0 {

@@ -213,18 +213,14 @@ func TestRequestsFollowTheLagAndNotTheLogsAge(t *testing.T) {
 
 func TestAnOldPackThatWasDeletedComesBackFromItsVersion(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		bucket, versions, old := agedBucket(t, 300), driver.NewMemory(), format.PackID{Number: 20}.Key()
-		objects, err := bucket.List(t.Context(), "", "", 1<<20)
-		for _, object := range objects {
-			data, _ := bucket.Get(t.Context(), object.Key, store.Range{})
-			must(t, versions.Put(t.Context(), object.Key, [][]byte{data}))
-		}
-		must(t, errors.Join(err, bucket.Delete(t.Context(), []string{old})))
+		bucket, old := driver.NewVersionedMemory(time.Now), format.PackID{Number: 20}.Key()
+		fill(t, bucket, agedBucket(t, 300))
+		must(t, bucket.Delete(t.Context(), []string{old}))
 		plan, err := Examine(t.Context(), bucket, Options{MaxLag: DefaultMaxLag})
 		if must(t, err); plan.Report.Partitions[0].End != 20 || plan.Report.SetAsidePacks != 279 {
 			t.Errorf("without versions: %+v", plan.Report)
 		}
-		plan, err = Examine(t.Context(), bucket, Options{MaxLag: DefaultMaxLag, WithDeleted: versions})
+		plan, err = Examine(t.Context(), bucket, Options{MaxLag: DefaultMaxLag, Versions: bucket})
 		must(t, err)
 		must(t, plan.Apply(t.Context()))
 		if _, err := bucket.Get(t.Context(), old, store.Range{}); err != nil || plan.Report.Partitions[0].End != 300 {

@@ -43,6 +43,11 @@ type Report struct {
 	// LateBases are partitions that were compacted after the rest of the copy ends, in a cluster with no sign of transactions.
 	LateBases []string `json:"compacted_late,omitempty"`
 
+	// ForkedBy is a time by which the bucket had been put back to a backup, if it was. Nothing that was deleted before that is used.
+	ForkedBy time.Time `json:"put_back_by,omitzero"`
+	// Drills counts the recoveries that were deleted from the bucket, and are passed over.
+	Drills int `json:"deleted_recoveries,omitempty"`
+
 	UndeletedPacks int    `json:"undeleted_packs"`
 	SetAsidePacks  int    `json:"set_aside_packs"`
 	SetAsideIn     string `json:"set_aside_in,omitempty"`
@@ -86,7 +91,7 @@ func (p *Plan) describe(ctx context.Context) error {
 		Partitions: []Partition{}, DeletedTopics: []string{}, TrashedTopics: []string{}, Commits: []Commit{}, ErasedGroups: []string{},
 		CatalogAsOf: p.catalogTime.UTC(), CatalogShort: p.catalogShort, Secured: p.access.Security != nil && p.access.Security.Authenticates(),
 		UndeletedPacks: len(p.deletedPacks), SetAsidePacks: len(p.cutPacks()), LostPartitions: p.lostPartitions(),
-		Unproven: p.KeepUnproven, ReusesOffsets: p.ReuseOffsets, LateBases: p.unprovenBases,
+		Unproven: p.KeepUnproven, ReusesOffsets: p.ReuseOffsets, LateBases: p.unprovenBases, ForkedBy: p.forkedBy.UTC(), Drills: len(p.drills),
 	}
 	if p.writeVersion() > p.catalog.WriteVersion() {
 		p.Report.RaisedTo = p.writeVersion()
@@ -149,7 +154,7 @@ func (p *Plan) settleCommits(h *shardHistory) {
 
 // findDeleted finds the packs that the new indexes lead to, and of which the bucket has only earlier versions.
 func (p *Plan) findDeleted(ctx context.Context) error {
-	if p.WithDeleted == nil {
+	if p.Versions == nil {
 		return nil
 	}
 	var mu sync.Mutex

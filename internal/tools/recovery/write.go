@@ -61,6 +61,11 @@ func (w *writer) claimEpoch(ctx context.Context) error {
 	}
 	for epoch := (last/format.RecoveryEpochs + 2) * format.RecoveryEpochs; epoch < math.MaxInt32/2; epoch += format.RecoveryEpochs {
 		claim := store.Request{Op: store.Claim, Class: store.Live, Key: format.SetAsidePrefix(epoch) + "claim", Body: [][]byte{format.EncodeKnock(format.NewNonce())}}
+		if deleted, err := w.history(ctx, claim.Key); err != nil {
+			return err
+		} else if len(deleted.Versions) > 0 { // so may be packs of that epoch
+			continue
+		}
 		if result := store.Do(ctx, w.raw, claim); result.Won || result.Err != nil {
 			w.recovery.Epoch, w.Report.SetAsideIn = epoch, format.SetAsidePrefix(epoch)
 			return result.Err
