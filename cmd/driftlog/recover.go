@@ -36,7 +36,8 @@ func recoverCommand() *cobra.Command {
 
 It finds the latest state that is whole, and shows what each partition keeps and is known to lose. Without
 --yes it changes nothing. Stop the replication and every node first. In an S3 bucket with versioning it also
-uses objects that have been deleted. It deletes nothing, and if it is interrupted you can run it again.
+uses objects that have been deleted. It deletes nothing. With --yes it first stops the old cluster for good, so
+if it is interrupted, run it again.
 
 The cluster, its topics and its producers get new ids. New events begin at an offset that no lost one can
 have had, about a billion further on. Restart every client of the old cluster.`,
@@ -162,6 +163,8 @@ func printRecovery(w io.Writer, r *recovery.Report) {
 	note(r.CatalogShort, "Some changes after that time are known to be.")
 	note(r.Secured, "Clients must log in, as before.")
 	note(r.RaisedTo > 0, "Logins by token or merged batches need write version %d, and the copy of the catalog ends before that raise. The new cluster begins at that version.", r.RaisedTo)
+	note(r.IncludesEarlier, "The bucket had been recovered already, and shows no event since. This report includes what that recovery lost.")
+	note(r.EarlierReport != "" && !r.IncludesEarlier, "An earlier recovery made this bucket's cluster. What that one lost is in %s.", r.EarlierReport)
 	note(r.Drills > 0, "%d earlier recoveries were deleted from this bucket, and are passed over.", r.Drills)
 	note(!r.ForkedBy.IsZero(), "The bucket had been put back to a backup by %s. Nothing that was deleted before then is used.", r.ForkedBy.Format(time.RFC3339))
 	note(r.UndeletedPacks > 0, "%d deleted packs come back from their earlier versions.", r.UndeletedPacks)

@@ -1,6 +1,8 @@
 package format
 
 import (
+	"bytes"
+	"encoding/hex"
 	"fmt"
 	"math"
 	"strings"
@@ -28,6 +30,10 @@ const (
 	// packsOf joins a recovered cluster's own digits to the mark that its packs have.
 	packsOf = "+"
 )
+
+// SuccessorKey is what every run that would recover r's cluster claims. The zero Recovery stands for a cluster that nodes founded.
+// It sorts before r's keys, and after the Key of the winner, who puts its record there too.
+func (r Recovery) SuccessorKey() string { return Recovery{Epoch: r.Epoch + 1}.Key() }
 
 func (r Recovery) Key() string {
 	return fmt.Sprintf("%s%010d", RecoveriesPrefix, math.MaxInt32-r.Epoch)
@@ -66,10 +72,34 @@ func DecodeRecovery(object []byte) (Recovery, error) {
 
 // EncodeFence is the first catalog slot of a cluster that does not exist. A build that knows no recoveries
 // is sent there by the bucket's cluster record, and stops because the format is too new.
+// In place of an open record, it keeps any node from owning that epoch.
 func EncodeFence() []byte {
 	e := Begin(KindCatalog, 0)
 	e.needs = recoveryFormat
 	return e.Object()
+}
+
+// Fence takes the place of a cluster's record while a recovery is under way. To a node it is another cluster's record.
+// Its secret begins with the first half of its id, by which it is known, and then has the mark of the cluster that it stops.
+func (m Mark) Fence() Cluster {
+	fence := Cluster{ID: MarkIn(EncodeMark(NewNonce())).NewID()}
+	stopped, _ := hex.DecodeString(string(m.Digits()))
+	random := NewNonce()
+	copy(fence.PeerSecret[:], fence.ID[:markBytes])
+	copy(fence.PeerSecret[markBytes:], stopped)
+	copy(fence.PeerSecret[2*markBytes:], random[:])
+	return fence
+}
+
+// Fences reports whether the record is a [Mark.Fence], and the digits of that mark.
+func (c Cluster) Fences() (stopped Mark, fence bool) {
+	if c.Mark() == "" || !bytes.Equal(c.PeerSecret[:markBytes], c.ID[:markBytes]) {
+		return "", false
+	}
+	if digits := [markBytes]byte(c.PeerSecret[markBytes:]); digits != [markBytes]byte{} {
+		stopped = Mark(hex.EncodeToString(digits[:]))
+	}
+	return stopped, true
 }
 
 // Founds reports whether a recovery wrote the open record, and so its lane has no earlier one.

@@ -125,7 +125,11 @@ func (c *laggingCopy) nextOffset(kept recovery.Partition) int64 {
 	} else if c.maxLag == 0 {
 		return kept.Next
 	}
-	return kept.Next + skipped*int64(len(must(c.current.List(background, format.RecoveriesPrefix, "", 10)))-1)
+	recoveries := map[string]bool{}
+	for _, record := range must(c.current.List(background, format.RecoveriesPrefix, "", 100)) {
+		recoveries[string(must(c.current.Get(background, record.Key, store.Range{})))] = true
+	}
+	return kept.Next + skipped*int64(len(recoveries)-1)
 }
 
 // judgeLoss holds a recovery to all that had surely arrived, where the copy has lost nothing older to a delete.

@@ -11,6 +11,9 @@ import (
 	"driftlog/internal/store"
 )
 
+// ErrRecovering keeps a node from starting.
+var ErrRecovering = errors.New(`a recovery has stopped this cluster: start the node once that has ended, and if it was interrupted run "driftlog recover --yes" again`)
+
 // Found returns the cluster's record, writing it if this is the first node. The mark is the client's.
 func Found(ctx context.Context, client store.Client, mark format.Mark) (format.Cluster, error) {
 	record := store.Do(ctx, client, getRequest(format.ClusterKey))
@@ -29,6 +32,9 @@ func Found(ctx context.Context, client store.Client, mark format.Mark) (format.C
 		return format.Cluster{}, record.Err
 	}
 	theirs, err := store.Decode(record, format.DecodeCluster)
+	if _, fenced := theirs.Fences(); err == nil && fenced {
+		return format.Cluster{}, ErrRecovering
+	}
 	if err == nil && theirs.Mark() != "" && theirs.Mark() != mark.Digits() {
 		return format.Cluster{}, errors.New("another cluster has begun in the bucket while this node started: start it again")
 	}
@@ -70,6 +76,9 @@ func readFoundersMark(ctx context.Context, client store.Client) (mark format.Mar
 	first := client.Start(ctx, getRequest(format.MarkKey))
 	record := store.Do(ctx, client, getRequest(format.ClusterKey))
 	if cluster, err := store.Decode(record, format.DecodeCluster); err == nil && cluster.Mark() != "" {
+		if stopped, fenced := cluster.Fences(); fenced {
+			return stopped, true, nil
+		}
 		return cluster.Mark(), true, nil
 	}
 	slots, unlisted := listing.Wait().Listing()

@@ -52,11 +52,15 @@ func (p *Plan) dateCatalog(ctx context.Context) error {
 			p.catalogTime = object.Modified
 		}
 	}
-	last, err := roster.LastRecovery(ctx, p.source)
-	if p.packs.firstEpoch, p.firstIDBlock = last.Epoch, last.FirstIDBlock; last.CatalogSlots == slots {
-		p.catalogTime = time.UnixMilli(last.CatalogMillis)
+	if p.last, err = roster.LastRecovery(ctx, p.source); err != nil {
+		return err
+	} else if p.last.Mark != "" && p.last.Mark != p.mark {
+		return overtakenBy(p.last)
 	}
-	return err
+	if p.packs.firstEpoch = p.last.Epoch; p.last.CatalogSlots == slots {
+		p.catalogTime = time.UnixMilli(p.last.CatalogMillis)
+	}
+	return nil
 }
 
 // settleSecurity keeps the cluster closed if anything in the bucket says that it was.
@@ -130,10 +134,7 @@ func (p *Plan) laterAccess(ctx context.Context) (changes []format.AccessChange, 
 
 // offeredSecurity returns what the last nodes' flags offered, the newest first. A node that asks for logins secures its cluster.
 func (p *Plan) offeredSecurity(ctx context.Context) ([]format.Security, error) {
-	listed, err := list(ctx, p.current, format.HeartbeatsPrefix, "")
-	if err != nil {
-		return nil, err
-	}
+	listed := slices.Clone(p.heartbeats)
 	slices.SortStableFunc(listed, func(a, b store.Object) int { return b.Modified.Compare(a.Modified) })
 	// One from before the catalog's last change says nothing that the catalog does not, and an operator may have opened the cluster since.
 	listed = slices.DeleteFunc(listed, func(o store.Object) bool { return !p.catalogShort && o.Modified.Before(p.catalogTime) })

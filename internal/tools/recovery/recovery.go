@@ -1,8 +1,8 @@
 // Package recovery makes a new cluster of a bucket that lacks some of its objects, as a lagging copy does.
 //
 // It promises that each partition is then a prefix of what it was, that no transaction is half visible, and that
-// no commit lies past its partition's end. It changes and deletes none of the old cluster's state. The new cluster
-// has the old packs where they are and all else under keys of its own, and one last put makes it the bucket's:
+// no commit lies past its partition's end. It deletes nothing, and of the old cluster's objects replaces only its record. The new cluster
+// has the old packs where they are and all else under keys of its own, and one put-if-absent makes it the bucket's:
 // see [format.Recovery]. So a run can stop anywhere, and an object that arrives later changes no answer.
 //
 // # Where to start
@@ -17,14 +17,14 @@
 //	transactions.go  cuts the logs back until each transaction is whole or absent; scan.go finds their parts,
 //	                 unwitnessed.go judges those whose record is gone, and merged.go the states that cannot be cut
 //	skip.go          gives no lost offset to a new event
-//	write.go         [Plan.Apply]; report.go is what people are told
+//	write.go         [Plan.Apply]; fence.go stops the old cluster first, and found.go commits the new one
+//	report.go        what people are told; rerun.go adds what an interrupted run did not get to say
 package recovery
 
 import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"math"
 	"time"
 
@@ -79,8 +79,9 @@ type Plan struct {
 	// catalogShort says that slots are known to be missing from its end.
 	catalogShort bool
 	access       format.AccessChange
-	// firstIDBlock is that of the last recovery, if there was one.
-	firstIDBlock int64
+	// last is the recovery that made the old cluster, if one did.
+	last       format.Recovery
+	heartbeats []store.Object
 
 	lanes        []*lane
 	packs        *packs
@@ -137,43 +138,15 @@ func examine(ctx context.Context, n lineage, mark format.Mark, opts Options) (*P
 	p := &Plan{Options: opts, lineage: n, mark: mark, raw: rawClientOf(bucket), rawSource: rawClientOf(n.view())}
 	p.source, p.current = clientOf(n.view(), mark), clientOf(bucket, mark)
 	p.packs = newPacks(p.source)
-	steps := []func(context.Context) error{p.readCatalog, p.readLanes, p.settleSecurity, p.findLogs, p.readShards, p.settleTransactions, p.describe}
+	steps := []func(context.Context) error{
+		p.listHeartbeats, p.readCatalog, p.readLanes, p.settleSecurity, p.findLogs, p.findEnds, p.readShards, p.settleTransactions, p.describe, p.recallReport,
+	}
 	for _, step := range steps {
 		if err := step(ctx); err != nil {
 			return nil, err
 		}
 	}
 	return p, nil
-}
-
-// ErrLive refuses a bucket that something is writing to.
-var ErrLive = errors.New("the bucket is in use")
-
-// AwaitStillness returns ErrLive if a heartbeat changes. A copy has recent ones that never will, so it may take a beat to tell.
-func AwaitStillness(ctx context.Context, bucket store.Bucket, waiting func(time.Duration)) error {
-	const beat, look = 12 * time.Second, 500 * time.Millisecond
-	client, beats := rawClientOf(bucket), map[format.NodeID]uint64{}
-	for waited := time.Duration(0); waited <= beat; waited += look {
-		census, err := roster.PreviewCensus(ctx, client, time.Now)
-		if err != nil || len(census) == 0 {
-			return err
-		}
-		for _, h := range census {
-			if last, known := beats[h.Statement.ID]; waited > 0 && (!known || last != h.Beat) {
-				return fmt.Errorf("%w: the node at %s is running on it, or is still being replicated to it; stop every node and the replication", ErrLive, h.Statement.Address())
-			}
-			beats[h.Statement.ID] = h.Beat
-		}
-		if waited == 0 {
-			waiting(beat)
-		}
-		select {
-		case <-ctx.Done():
-			return ctx.Err()
-		case <-time.After(look):
-		}
-	}
-	return nil
 }
 
 // How many lanes, partitions and small requests are worked on side by side.
@@ -205,6 +178,10 @@ func getHead(ctx context.Context, client store.Client, key string) store.Result 
 
 func put(ctx context.Context, client store.Client, key string, object []byte) error {
 	return store.Do(ctx, client, store.Request{Op: store.Put, Class: store.Live, Key: key, Body: [][]byte{object}}).Err
+}
+
+func claim(ctx context.Context, client store.Client, key string, object []byte) store.Result {
+	return store.Do(ctx, client, store.Request{Op: store.Claim, Class: store.Live, Key: key, Body: [][]byte{object}})
 }
 
 func listPage(ctx context.Context, client store.Client, prefix, after string, limit int) ([]store.Object, error) {

@@ -43,6 +43,9 @@ type Report struct {
 	// LateBases are partitions that were compacted after the rest of the copy ends, in a cluster with no sign of transactions.
 	LateBases []string `json:"compacted_late,omitempty"`
 
+	// EarlierReport is the key of that of the recovery which made the old cluster. IncludesEarlier says that this one has its losses too.
+	EarlierReport   string `json:"earlier_report,omitempty"`
+	IncludesEarlier bool   `json:"includes_earlier,omitempty"`
 	// ForkedBy is a time by which the bucket had been put back to a backup, if it was. Nothing that was deleted before that is used.
 	ForkedBy time.Time `json:"put_back_by,omitzero"`
 	// Drills counts the recoveries that were deleted from the bucket, and are passed over.
@@ -91,7 +94,7 @@ func (p *Plan) describe(ctx context.Context) error {
 		Partitions: []Partition{}, DeletedTopics: []string{}, TrashedTopics: []string{}, Commits: []Commit{}, ErasedGroups: []string{},
 		CatalogAsOf: p.catalogTime.UTC(), CatalogShort: p.catalogShort, Secured: p.access.Security != nil && p.access.Security.Authenticates(),
 		UndeletedPacks: len(p.deletedPacks), SetAsidePacks: len(p.cutPacks()), LostPartitions: p.lostPartitions(),
-		Unproven: p.KeepUnproven, ReusesOffsets: p.ReuseOffsets, LateBases: p.unprovenBases, ForkedBy: p.forkedBy.UTC(), Drills: len(p.drills),
+		Unproven: p.KeepUnproven, ReusesOffsets: p.ReuseOffsets, LateBases: p.unprovenBases, ForkedBy: p.forkedBy.UTC(), Drills: len(slices.Compact(slices.Sorted(maps.Values(p.drills)))),
 	}
 	if p.writeVersion() > p.catalog.WriteVersion() {
 		p.Report.RaisedTo = p.writeVersion()

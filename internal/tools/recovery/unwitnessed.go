@@ -23,7 +23,7 @@ func (j *judgement) addUnwitnessed() {
 	byEpoch, erasOf := map[producerEpoch][]*txnPart{}, map[int64][]*era{}
 	var firstProducer int64
 	if j.settledBefore() > 0 {
-		firstProducer = j.firstIDBlock * catalog.IDsPerBlock
+		firstProducer = j.last.FirstIDBlock * catalog.IDsPerBlock
 	}
 	add := func(p *txnPart) {
 		if key := (producerEpoch{p.producer, p.epoch}); !p.witnessed && p.fate != aborted && p.producer >= firstProducer {

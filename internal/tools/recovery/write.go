@@ -3,8 +3,6 @@ package recovery
 import (
 	"cmp"
 	"context"
-	"crypto/rand"
-	"encoding/base64"
 	"errors"
 	"fmt"
 	"maps"
@@ -13,10 +11,8 @@ import (
 	"sync"
 	"time"
 
-	"driftlog/internal/audit"
 	"driftlog/internal/batch"
 	"driftlog/internal/catalog"
-	"driftlog/internal/cluster/roster"
 	"driftlog/internal/coordinator/group"
 	"driftlog/internal/format"
 	"driftlog/internal/log/archive"
@@ -40,14 +36,22 @@ type writer struct {
 	histories []archive.History
 }
 
-// Apply makes the bucket the new cluster's. Nothing reads what it writes until the recovery's record is there, so it can be stopped at any time.
+// Apply stops the old cluster for good, and makes the bucket the new one's. If a node has written since the plan was made, the plan is made anew.
+// Nothing reads what it writes until the recovery's record is there, so it can be stopped at any time.
 func (p *Plan) Apply(ctx context.Context) error {
-	w := &writer{Plan: p, recovery: format.Recovery{Mark: p.mark.Successor(format.NewNonce()), CatalogMillis: max(p.catalogTime.UnixMilli(), 0)}}
-	w.target, w.histories = clientOf(p.bucket, w.recovery.Mark), make([]archive.History, len(p.lanes))
-	steps := []func(context.Context) error{w.claimEpoch, w.setAside, w.undelete, w.skipProducerIDs, w.writeCatalog, w.writeLogs, w.writeLanes, w.foundOnRecord}
+	if err := p.checkUnchanged(ctx); err != nil {
+		return err
+	}
+	w := &writer{Plan: p, recovery: format.Recovery{Mark: p.mark.Successor(format.NewNonce())}}
+	w.target = clientOf(p.bucket, w.recovery.Mark)
+	steps := []func(context.Context) error{
+		w.claimEpoch, w.fence, w.stopLanes, w.setAside, w.undelete, w.skipProducerIDs, w.writeCatalog, w.writeLogs, w.writeLanes, w.foundOnRecord,
+	}
 	for _, step := range steps {
-		if err := step(ctx); err != nil {
+		if err := step(ctx); errors.Is(err, ErrOvertaken) {
 			return err
+		} else if err != nil {
+			return fmt.Errorf("%w; the recovery has begun, and no node may start until it has ended, so run it again", err)
 		}
 	}
 	return nil
@@ -60,30 +64,26 @@ func (w *writer) claimEpoch(ctx context.Context) error {
 		last = max(last, l.lastEpoch)
 	}
 	for epoch := (last/format.RecoveryEpochs + 2) * format.RecoveryEpochs; epoch < math.MaxInt32/2; epoch += format.RecoveryEpochs {
-		claim := store.Request{Op: store.Claim, Class: store.Live, Key: format.SetAsidePrefix(epoch) + "claim", Body: [][]byte{format.EncodeKnock(format.NewNonce())}}
-		if deleted, err := w.history(ctx, claim.Key); err != nil {
+		key := format.SetAsidePrefix(epoch) + "claim"
+		if earlier, err := w.history(ctx, key); err != nil {
 			return err
-		} else if len(deleted.Versions) > 0 { // so may be packs of that epoch
+		} else if len(earlier.Versions) > 0 { // a deleted claim may have deleted packs
 			continue
 		}
-		if result := store.Do(ctx, w.raw, claim); result.Won || result.Err != nil {
-			w.recovery.Epoch, w.Report.SetAsideIn = epoch, format.SetAsidePrefix(epoch)
+		if result := claim(ctx, w.raw, key, format.EncodeKnock(format.NewNonce())); result.Won || result.Err != nil {
+			w.recovery.Epoch = epoch
 			return result.Err
 		}
 	}
 	return errors.New("the bucket has been recovered too often: its epochs are used up")
 }
 
-// setAside copies what would otherwise go: the packs that have events past a cut, which the new cluster will sweep, and the cluster's record.
+// setAside copies the packs that have events past a cut, which the new cluster will sweep.
 func (w *writer) setAside(ctx context.Context) error {
-	keys := []string{format.ClusterKey}
-	for _, id := range w.cutPacks() {
-		keys = append(keys, id.Key())
-	}
-	return each(keys, lanesAtOnce, func(_ int, key string) error {
-		object, err := get(ctx, w.current, key, store.Range{}).Bytes()
+	return each(w.cutPacks(), lanesAtOnce, func(_ int, id format.PackID) error {
+		object, err := get(ctx, w.current, id.Key(), store.Range{}).Bytes()
 		if err == nil {
-			err = put(ctx, w.raw, w.Report.SetAsideIn+w.mark.Stored(key), object)
+			err = put(ctx, w.raw, format.SetAsidePrefix(w.recovery.Epoch)+w.mark.Stored(id.Key()), object)
 		}
 		return unlessUnusable(err)
 	})
@@ -127,7 +127,7 @@ func (w *writer) skipProducerIDs(ctx context.Context) error {
 		return err
 	}
 	now := time.UnixMilli(max(w.newest, time.Now().UnixMilli()))
-	w.recovery.FirstIDBlock = max(newest, w.firstIDBlock, catalog.BlockAt(now)) + skippedIDBlocks
+	w.recovery.FirstIDBlock = max(newest, w.last.FirstIDBlock, catalog.BlockAt(now)) + skippedIDBlocks
 	claim := format.EncodeIDBlock(format.NewNonce(), format.Anybody)
 	return errors.Join(put(ctx, w.raw, format.IDBlockKey(w.recovery.FirstIDBlock), claim), put(ctx, w.raw, format.IDBlockCopyKey(w.recovery.FirstIDBlock), claim))
 }
@@ -137,7 +137,7 @@ func (w *writer) writeCatalog(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	w.recovery.CatalogSlots = int64(len(slots))
+	w.recovery.CatalogSlots, w.recovery.CatalogMillis = int64(len(slots)), max(w.catalogTime.UnixMilli(), 0)
 	return each(slots, lanesAtOnce, func(_ int, slot *format.CatalogSlot) error {
 		object := slot.Encode()
 		if err := format.Within("a catalog slot", len(object), format.DefaultBounds.CatalogSlotBytes); err != nil {
@@ -159,6 +159,7 @@ type lanePacker struct {
 }
 
 func (w *writer) writeLogs(ctx context.Context) error {
+	w.histories = make([]archive.History, len(w.lanes))
 	// A stamp that errs late only keeps events for longer.
 	dated := store.Dated(w.target, w.bucket.Time)
 	return each(w.lanes, lanesAtOnce, func(_ int, lane *lane) error {
@@ -327,58 +328,4 @@ func (l *log) lastMarker() int64 {
 		}
 	}
 	return last
-}
-
-// foundOnRecord begins the new cluster's audit log with the recovery. The old one's stays where it is, with any holes that it has.
-func (w *writer) foundOnRecord(ctx context.Context) error {
-	log := audit.ForCommand(w.target)
-	defer log.Close()
-	patience, cancel := context.WithTimeout(ctx, store.LongPatience)
-	defer cancel()
-	attempt, err := log.Begin(patience, audit.Record{Action: "cluster.recover", Resource: "cluster", Details: audit.Details{
-		"report": w.Report.SetAsideIn + "report.json", "catalog_as_of": w.Report.CatalogAsOf.Format(time.RFC3339),
-		"secured": w.Report.Secured, "transactions_unproven": w.Report.Unproven,
-	}})
-	if err != nil {
-		return err
-	}
-	result := audit.Result{Outcome: audit.Done}
-	if err = w.found(ctx); err != nil {
-		result.Outcome = audit.Unknown
-	}
-	attempt.End(ctx, result)
-	return err
-}
-
-// found makes the new cluster the bucket's, and then stops any node of the old one that was only paused, or that knows no recoveries.
-func (w *writer) found(ctx context.Context) error {
-	if now, _, err := roster.ReadMark(ctx, w.rawSource); err != nil {
-		return err
-	} else if now != w.mark {
-		return errors.New("another recovery has ended meanwhile, and this one has changed nothing that counts")
-	}
-	cluster, fence := format.Cluster{ID: w.recovery.Mark.NewID()}, format.Cluster{ID: format.MarkIn(format.EncodeMark(format.NewNonce())).NewID()}
-	rand.Read(cluster.PeerSecret[:])
-	rand.Read(fence.PeerSecret[:])
-	w.Report.Recovered, w.Report.ClusterID = true, base64.RawURLEncoding.EncodeToString(cluster.ID[:])
-	report, err := w.Report.encode()
-	for _, object := range []struct {
-		key  string
-		data []byte
-	}{
-		{w.recovery.Mark.Stored(format.ClusterKey), cluster.Encode()},
-		{w.Report.SetAsideIn + "report.json", report},
-		{fence.Mark().Stored(format.CatalogKey(0)), format.EncodeFence()},
-		{w.recovery.Key(), w.recovery.Encode()},
-		{w.mark.Stored(format.ClusterKey), fence.Encode()},
-		{format.ClusterKey, fence.Encode()},
-	} {
-		if err == nil {
-			err = put(ctx, w.raw, object.key, object.data)
-		}
-	}
-	if err != nil {
-		return fmt.Errorf("%w; run the recovery again", err)
-	}
-	return nil
 }
