@@ -99,7 +99,7 @@ func (c *Catalog) readPast(ctx context.Context, from int64, count int, visit fun
 	return err
 }
 
-const epochsPerRange = 10_000
+const epochsPerRange, epochRanges = 10_000, 100_000
 
 // OfEarlierNamesake reports whether a client's leader epoch may be that of a deleted topic, given the partition's own.
 func OfEarlierNamesake(asked, current int32) bool {
@@ -109,10 +109,9 @@ func OfEarlierNamesake(asked, current int32) bool {
 // firstLeaderEpoch keeps a topic's leader epochs apart from those of its deleted namesakes, since a consumer knows a log only by its name
 // and epochs. It is 0 if no name of its class has been deleted. The ranges wrap around, so a namesake may have had a higher one.
 func (s *Snapshot) firstLeaderEpoch(name string) int32 {
-	const ranges = 100_000
 	deletedBy := s.deletedBy[format.NameClass(name)]
 	if deletedBy == 0 {
 		return 0
 	}
-	return int32((deletedBy-1)%ranges+1) * epochsPerRange
+	return int32((deletedBy-1)%epochRanges+1) * epochsPerRange
 }

@@ -96,7 +96,7 @@ func TestARecoveryRaisesADoorsLeaderEpochAndATopicCanStillBeMadeAgain(t *testing
 		t.Errorf("the epoch was %d, and is %d", before, after)
 	}
 
-	// The recovery has raised the log's epochs past those of the topic's next namesake.
+	// The recovery has raised the log's epochs, and those end at the start of the topic's next namesake too.
 	admin := kadm.NewClient(r.connect())
 	ends, err := admin.ListEndOffsets(r.ctx, r.name)
 	r.must(cmp.Or(err, ends.Error()))

@@ -149,7 +149,7 @@ func (p *Plan) offeredSecurity(ctx context.Context) ([]format.Security, error) {
 }
 
 // newCatalog makes the same topics with new UUIDs. Their numbers stay, since packs have those.
-func (p *Plan) newCatalog() (slots []*format.CatalogSlot, err error) {
+func (p *Plan) newCatalog(epoch format.Epoch) (slots []*format.CatalogSlot, _ *catalog.Snapshot, _ error) {
 	const changesPerSlot, itemsPerChange = 64, 32
 	old := p.catalog.Checkpoint()
 	changes := []format.CatalogChange{
@@ -177,11 +177,19 @@ func (p *Plan) newCatalog() (slots []*format.CatalogSlot, err error) {
 	for some := range slices.Chunk(changes, changesPerSlot) {
 		slots = append(slots, &format.CatalogSlot{Slot: int64(len(slots)), Nonce: format.NewNonce(), Lanes: int32(len(p.lanes)), Changes: some})
 	}
+	// A namesake's leader epochs follow from the slot of the deletion. They must be above those of kept topics, and of new ones, which begin at the lanes' epoch.
+	least := catalog.SlotsToPass(int32(epoch))
+	for _, l := range p.order {
+		least = max(least, catalog.SlotsToPass(l.leaderEpoch()))
+	}
+	for len(slots) < least {
+		slots = append(slots, &format.CatalogSlot{Slot: int64(len(slots)), Nonce: format.NewNonce(), Lanes: int32(len(p.lanes))})
+	}
 	for shard := range p.shards {
 		slots[0].Shards = append(slots[0].Shards, p.shards[shard].lane)
 	}
-	_, err = new(catalog.Snapshot).With(slots...)
-	return slots, err
+	folded, err := new(catalog.Snapshot).With(slots...)
+	return slots, folded, err
 }
 
 // lastTopic is the highest number of which the copy has a trace. Packs that are kept may have its events, so no new topic gets it.

@@ -17,6 +17,7 @@ import (
 	"driftlog/internal/log/fold"
 	"driftlog/internal/store"
 	"driftlog/internal/store/driver"
+	"driftlog/internal/tools/verify"
 )
 
 // recovered returns a client of the new cluster.
@@ -195,5 +196,38 @@ func TestSecurityIsKeptThoughOnlyASlotsCopyPastAGapHasIt(t *testing.T) {
 	must(t, bucket.Put(t.Context(), format.CatalogCopyKey(slot.Slot), [][]byte{slot.Encode()}))
 	if plan, _ := recovered(t, bucket, Options{MaxLag: DefaultMaxLag}); !plan.Report.Secured || !plan.Report.CatalogShort {
 		t.Errorf("the report is %+v", plan.Report)
+	}
+}
+
+func TestATopicThatIsMadeAgainHasLeaderEpochsAboveAllThatItHadBefore(t *testing.T) {
+	for _, oldEpoch := range []int32{0, 1_500_000} {
+		synctest.Test(t, func(t *testing.T) {
+			bucket, remade := agedBucket(t, 1), create
+			remade.Topic, remade.Name = 2, "remade"
+			slot, placement := format.CatalogSlot{Slot: 2, Lanes: 1, Changes: []format.CatalogChange{remade}}, format.Placement{CatalogSlots: 3}
+			must(t, bucket.Put(t.Context(), format.CatalogKey(2), [][]byte{slot.Encode()}))
+			placement.Add(format.Partition{Topic: 2}, oldEpoch)
+			appendSegment(t, bucket, format.Segment{Placement: placement})
+			_, client := recovered(t, bucket, Options{})
+			follower, before := fold.NewFollower(client, 0), catalogOf(t, client)
+			_, err := follower.CatchUp(t.Context())
+			must(t, err)
+
+			remade.Topic = 3
+			after, err := before.With(
+				&format.CatalogSlot{Slot: before.Slots(), Lanes: 1, Changes: []format.CatalogChange{{Action: format.DeleteTopic, Topic: 2}}},
+				&format.CatalogSlot{Slot: before.Slots() + 1, Lanes: 1, Changes: []format.CatalogChange{remade}},
+			)
+			must(t, err)
+			first := after.Placement(0, before.Slots()).FirstEpochs[3]
+			for _, had := range []int32{follower.State().LeaderEpoch(format.Partition{Topic: 2}), int32(follower.State().Next.Epoch)} {
+				if !catalog.OfEarlierNamesake(had, first) {
+					t.Errorf("a namesake's epoch %d follows %d", first, had)
+				}
+			}
+			if report, err := verify.Run(t.Context(), client, func(verify.Progress) {}); err != nil || len(report.Problems) > 0 {
+				t.Errorf("verify reports %+v, %v", report, err)
+			}
+		})
 	}
 }

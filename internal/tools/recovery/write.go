@@ -23,6 +23,8 @@ import (
 const (
 	// packBytes is about what one lane gathers before it writes a pack.
 	packBytes = 32 << 20
+	// slotsWithoutCheckpoint is how many of the catalog a node reads in a moment.
+	slotsWithoutCheckpoint = 100
 	// skippedIDBlocks is more blocks of producer ids than a cluster claims while a copy lags.
 	skippedIDBlocks = 1 << 24
 )
@@ -133,12 +135,17 @@ func (w *writer) skipProducerIDs(ctx context.Context) error {
 }
 
 func (w *writer) writeCatalog(ctx context.Context) error {
-	slots, err := w.newCatalog()
+	slots, folded, err := w.newCatalog(w.recovery.Epoch)
 	if err != nil {
 		return err
 	}
 	w.recovery.CatalogSlots, w.recovery.CatalogMillis = int64(len(slots)), max(w.catalogTime.UnixMilli(), 0)
-	return each(slots, lanesAtOnce, func(_ int, slot *format.CatalogSlot) error {
+	if len(slots) > slotsWithoutCheckpoint {
+		if err := put(ctx, w.target, format.CatalogCheckpointKey(folded.Slots()), folded.Checkpoint().Encode()); err != nil {
+			return err
+		}
+	}
+	return each(slots, requestsAtOnce, func(_ int, slot *format.CatalogSlot) error {
 		object := slot.Encode()
 		if err := format.Within("a catalog slot", len(object), format.DefaultBounds.CatalogSlotBytes); err != nil {
 			return err
