@@ -2,7 +2,6 @@ package format
 
 import (
 	"bytes"
-	"encoding/hex"
 	"fmt"
 	"math"
 	"strings"
@@ -83,10 +82,11 @@ func EncodeFence() []byte {
 // Its secret begins with the first half of its id, by which it is known, and then has the mark of the cluster that it stops.
 func (m Mark) Fence() Cluster {
 	fence := Cluster{ID: MarkIn(EncodeMark(NewNonce())).NewID()}
-	stopped, _ := hex.DecodeString(string(m.Digits()))
 	random := NewNonce()
 	copy(fence.PeerSecret[:], fence.ID[:markBytes])
-	copy(fence.PeerSecret[markBytes:], stopped)
+	if stopped := m.NewID(); m != "" {
+		copy(fence.PeerSecret[markBytes:], stopped[:markBytes])
+	}
 	copy(fence.PeerSecret[2*markBytes:], random[:])
 	return fence
 }
@@ -97,7 +97,7 @@ func (c Cluster) Fences() (stopped Mark, fence bool) {
 		return "", false
 	}
 	if digits := [markBytes]byte(c.PeerSecret[markBytes:]); digits != [markBytes]byte{} {
-		stopped = Mark(hex.EncodeToString(digits[:]))
+		stopped = Mark(fmt.Sprintf("%x", digits))
 	}
 	return stopped, true
 }
