@@ -56,6 +56,12 @@ func (d *door) resetAfterPause() {
 	}
 }
 
+// hasGivenUp is true of a client that has hung up while it was held. It may have gone on through another door, and a node could
+// act on what it has sent before the close had followed that. A client that sends and closes at once is not held for so long.
+func (d *door) hasGivenUp(conn relay.Conn, c *client) bool {
+	return d.clock.Elapsed()-c.made > pause.Long && hasHungUp(conn)
+}
+
 // A stallClock bounds the age of clients' connections. The kernel accepts them while the door is stopped, so one that
 // the door meets just after a stall may be as old as that stall. Its times are by [pause.Watch.Elapsed].
 type stallClock struct {

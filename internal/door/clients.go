@@ -163,7 +163,9 @@ func (d *door) lead(ctx context.Context, conn relay.Conn, c *client) bool {
 		if err == nil {
 			toNode, err = d.dialNode(ctx, remote, patience, header, c.made)
 		}
-		if err == nil && d.join(conn, toNode, w, seat, c, g) {
+		if err == nil && d.hasGivenUp(conn, c) {
+			toNode.Close()
+		} else if err == nil && d.join(conn, toNode, w, seat, c, g) {
 			return true
 		}
 		g.over.Store(true)

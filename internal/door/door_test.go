@@ -18,6 +18,7 @@ import (
 	"time"
 
 	"driftlog/internal/door/protocol"
+	"driftlog/internal/pause"
 )
 
 const testPatience = 30 * time.Second
@@ -266,6 +267,22 @@ func TestAClientIsHeldUntilANodeAnswersAndItsAgeIsStated(t *testing.T) {
 		t.Errorf("its age was given as %v", age)
 	}
 	d.await("readiness", func() bool { return d.get("/readyz") == "ready\n" })
+}
+
+func TestAHeldClientThatHasHungUpIsNotPassedOn(t *testing.T) {
+	nodes := fakeCluster(t, 1)
+	nodes[0].frozen.Store(true)
+	d := startDoor(t, Config{Nodes: []string{nodes[0].address()}})
+	gone := d.dial(0)
+	fmt.Fprintln(gone, "hello")
+	gone.Conn.(*net.TCPConn).CloseWrite() // so that an answer would show
+	d.awaitMetric("connections 1")
+	time.Sleep(pause.Long)
+	nodes[0].frozen.Store(false)
+	if got, err := gone.answer(); err == nil {
+		t.Errorf("a node got its request, and said %q", got)
+	}
+	d.expect(d.dial(0), "n0")
 }
 
 func TestAConnectionThatIsMetAfterAStallMayBeAsOld(t *testing.T) {

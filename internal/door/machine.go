@@ -75,6 +75,21 @@ func (l tcpListener) IsEmpty() (empty bool) {
 	return empty
 }
 
+// hasHungUp does not wait. A connection of another Machine has to say so itself.
+func hasHungUp(conn relay.Conn) (hungUp bool) {
+	switch conn := conn.(type) {
+	case interface{ HasHungUp() bool }:
+		return conn.HasHungUp()
+	case *net.TCPConn:
+		raw, _ := conn.SyscallConn() // it fails only for a nil connection
+		raw.Control(func(fd uintptr) {
+			ready, _ := unix.Poll([]unix.PollFd{{Fd: int32(fd), Events: hangUpEvent}}, 0)
+			hungUp = ready > 0
+		})
+	}
+	return hungUp
+}
+
 type tcpRelay struct{ *relay.Relay }
 
 func (r tcpRelay) Join(toClient, toNode relay.Conn, hooks relay.Hooks) (relay.Pair, error) {
