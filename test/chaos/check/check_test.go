@@ -291,6 +291,10 @@ var violations = []struct {
 	{"a commit is lost", CommitsKept, func(h story) { h["resumed"].Offset = 1 }},
 	{"all commits are lost", CommitsKept, func(h story) { h["resumed"].Offset = noCommit }},
 	{"a commit is made up", CommitsKept, func(h story) { h["resumed"].Offset = 2 }},
+	{"an unacknowledged commit replaces its client's later one", CommitsKept, func(h story) {
+		h.drop("committed 1")
+		h["commit 3"].Conn, h["resumed"].Offset = 2, 1
+	}},
 	{"commits on one connection change places", CommitsKept, func(h story) { h["committed 1"].At, h["resumed"].Offset = s(5.25), 1 }},
 	{"a consumer goes back", NoReset, func(h story) {
 		h.add(history.Entry{Kind: history.Read, At: s(7), Client: "member", Group: "steady", Topic: history.Main, Events: []history.EventID{a}})
@@ -462,7 +466,9 @@ func TestWhatIsAllowedIsNotAViolation(t *testing.T) {
 		"an unacknowledged append is absent":             func(h story) { h.onlyAudited(a) },
 		"an overtaken event that timed out is stored":    func(h story) { h["early refused"].Code = kerr.RequestTimedOut.Code; h.landsLast(early) },
 		"a deputy without the store passes on an ack":    func(h story) { h.commitInOutageOf("n2", 22, inTime) },
-		"an unacknowledged commit lands late":            func(h story) { h.drop("committed 1"); h["resumed"].Offset = 1 },
+		"an unacknowledged commit lands":                 func(h story) { h.drop("committed 3") },
+		"another client's lands late":                    func(h story) { h.drop("committed 1"); h["commit 1"].Client, h["resumed"].Offset = "other", 1 },
+		"one is fetched before the next is acknowledged": func(h story) { h.drop("committed 1"); h["resumed"].Asked, h["resumed"].Offset = s(5.25), 1 },
 		"a commit is fetched as the next is made":        func(h story) { h["resumed"].Asked, h["resumed"].Offset = s(5.25), 1 },
 		"another node has just listed what a copy lacks": func(h story) { h.listsAhead("n2", 8) },
 		"a node lists an end while it answers a fetch":   func(h story) { h.listsAhead("n3", 6.095) },

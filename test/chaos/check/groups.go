@@ -39,14 +39,20 @@ type groupPartition struct {
 	starts   map[int64]time.Duration
 	byOffset map[int64][]*commit
 	pending  map[int64]*commit // by request
+	// unanswered has each client's commits that are neither acknowledged nor overtaken.
+	unanswered map[string][]*commit
 	// newest lists the acknowledged commits that were asked for after all those before them.
 	newest []*commit
 }
 
-// A commit that is not acknowledged may take effect at any later time, or never.
+// A commit that is not acknowledged may never take effect. It may do so at any time until its client has had a later one acknowledged.
+// Nothing orders it against other clients' commits.
 type commit struct {
 	offset, conn   int64
+	client         string
 	asked, ackedAt time.Duration
+	// overtakenAt is when that later one was acknowledged, or 0.
+	overtakenAt time.Duration
 }
 
 // replacedBy says that a node must have applied w before the acknowledged commit later.
@@ -54,12 +60,27 @@ func (w *commit) replacedBy(later *commit) bool {
 	return w.ackedAt < later.asked || w.ackedAt < forever && w.conn == later.conn && w.asked < later.asked
 }
 
+// overtakenBefore says that w was by then replaced, or could no longer take effect.
+func (w *commit) overtakenBefore(at time.Duration) bool {
+	return w.overtakenAt > 0 && w.overtakenAt < at
+}
+
+// overtake takes an acknowledged commit.
+func (g *groupPartition) overtake(later *commit) {
+	g.unanswered[later.client] = slices.DeleteFunc(g.unanswered[later.client], func(w *commit) bool {
+		if w.asked < later.asked {
+			w.overtakenAt = later.ackedAt
+		}
+		return w == later || w.overtakenAt > 0
+	})
+}
+
 func (c *checker) groupPartition(e history.Entry) *groupPartition {
 	key := groupKey{e.Group, e.Partition}
 	if c.groups[key] == nil {
 		c.groups[key] = &groupPartition{
 			groupKey: key, starts: map[int64]time.Duration{},
-			byOffset: map[int64][]*commit{noCommit: {{offset: noCommit}}}, pending: map[int64]*commit{},
+			byOffset: map[int64][]*commit{noCommit: {{offset: noCommit}}}, pending: map[int64]*commit{}, unanswered: map[string][]*commit{},
 		}
 	}
 	return c.groups[key]
@@ -68,12 +89,14 @@ func (c *checker) groupPartition(e history.Entry) *groupPartition {
 func (g *groupPartition) take(c *checker, e history.Entry) {
 	switch e.Kind {
 	case history.Commit:
-		w := &commit{offset: e.Offset, conn: e.Conn, asked: e.At, ackedAt: forever}
+		w := &commit{offset: e.Offset, conn: e.Conn, client: e.Client, asked: e.At, ackedAt: forever}
 		g.pending[e.ID], g.byOffset[e.Offset] = w, append(g.byOffset[e.Offset], w)
+		g.unanswered[w.client] = append(g.unanswered[w.client], w)
 	case history.Committed:
 		if w := g.pending[e.ID]; w != nil {
 			w.ackedAt = e.At
 			delete(g.pending, e.ID)
+			g.overtake(w)
 			if len(g.newest) == 0 || g.newest[len(g.newest)-1].asked < w.asked {
 				g.newest = append(g.newest, w)
 			}
@@ -93,7 +116,8 @@ func (g *groupPartition) checkResumed(c *checker, e history.Entry) {
 		return
 	}
 	n := sort.Search(len(g.newest), func(i int) bool { return g.newest[i].ackedAt >= e.Asked })
-	if n == 0 || slices.ContainsFunc(candidates, func(w *commit) bool { return !w.replacedBy(g.newest[n-1]) }) {
+	mayStand := func(w *commit) bool { return !w.replacedBy(g.newest[n-1]) && !w.overtakenBefore(e.Asked) }
+	if n == 0 || slices.ContainsFunc(candidates, mayStand) {
 		c.kept(CommitsKept)
 		return
 	}
