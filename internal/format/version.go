@@ -18,7 +18,7 @@ const (
 	// OldestServed is the lowest write version at which this build's nodes run.
 	OldestServed Version = 2
 	// Newest is what this build reads, and where its new clusters begin.
-	Newest Version = 4
+	Newest Version = 5
 )
 
 // KafkaFeature is the name under which ApiVersions tells of a node's versions, and the write version (KIP-584).
@@ -52,6 +52,7 @@ const (
 	OwnedProducerIDs
 	MergedBatches
 	ClientRules
+	CommitOrigins
 )
 
 // features says since when each may be used, and what an operator has to live with until then.
@@ -86,6 +87,8 @@ var features = [...]struct {
 
 	MergedBatches: {since: 4, without: "each small batch is compressed alone, and compression.type can be set only topic by topic"},
 	ClientRules:   {since: 4, without: "no release of a client can be refused, and the audit log has no logins or reads"},
+
+	CommitOrigins: {since: 5, without: "a commit that the network has held can undo a seek back, if its group's coordinator has changed meanwhile"},
 }
 
 // Since is the first version that has the feature.

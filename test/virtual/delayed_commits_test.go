@@ -3,6 +3,7 @@
 package virtual_test
 
 import (
+	"cmp"
 	"encoding/binary"
 	"io"
 	"net"
@@ -22,6 +23,9 @@ const delayedGroup = "ledger"
 type committer struct {
 	net.Conn
 	t *testing.T
+	// member is empty for one that is in no group.
+	member     string
+	generation int32
 }
 
 func dialCommitter(t *testing.T, c *virtual.Cluster, n *virtual.Node) committer {
@@ -30,31 +34,72 @@ func dialCommitter(t *testing.T, c *virtual.Cluster, n *virtual.Node) committer 
 		t.Fatal(err)
 	}
 	time.Sleep(100 * time.Millisecond) // as for a greeting
-	return committer{conn, t}
+	return committer{conn, t, "", -1}
 }
 
-func (c committer) send(offset int64) {
-	request := &kmsg.OffsetCommitRequest{Version: 7, Group: delayedGroup, Generation: -1, Topics: []kmsg.OffsetCommitRequestTopic{
+func (c committer) request(offset int64) *kmsg.OffsetCommitRequest {
+	return &kmsg.OffsetCommitRequest{Version: 7, Group: delayedGroup, MemberID: c.member, Generation: c.generation, Topics: []kmsg.OffsetCommitRequestTopic{
 		{Topic: orders, Partitions: []kmsg.OffsetCommitRequestTopicPartition{{Offset: offset, LeaderEpoch: -1}}},
 	}}
-	if _, err := c.Write(new(kmsg.RequestFormatter).AppendRequest(nil, request, 1)); err != nil {
+}
+
+// post is what the network does with a request that it has held. The node may have ended the connection.
+func (c committer) post(request kmsg.Request) {
+	_, _ = c.Write(new(kmsg.RequestFormatter).AppendRequest(nil, request, 1))
+}
+
+func (c committer) send(offset int64) { c.post(c.request(offset)) }
+
+// ask is for versions that have no tagged fields.
+func (c committer) ask(request kmsg.Request) (kmsg.Response, error) {
+	c.post(request)
+	var header struct{ Size, CorrelationID int32 }
+	if err := binary.Read(c, binary.BigEndian, &header); err != nil {
+		return nil, err
+	}
+	body, response := make([]byte, header.Size-4), request.ResponseKind()
+	if _, err := io.ReadFull(c, body); err != nil {
+		return nil, err
+	}
+	return response, response.ReadFrom(body)
+}
+
+func (c committer) mustAsk(request kmsg.Request) kmsg.Response {
+	c.t.Helper()
+	response, err := c.ask(request)
+	if err != nil {
 		c.t.Fatal(err)
 	}
+	return response
 }
 
 func (c committer) commit(offset int64) error {
-	c.send(offset)
-	var header struct{ Size, CorrelationID int32 }
-	if err := binary.Read(c, binary.BigEndian, &header); err != nil {
+	response, err := c.ask(c.request(offset))
+	if err != nil {
 		return err
 	}
-	body, response := make([]byte, header.Size-4), kmsg.OffsetCommitResponse{Version: 7}
-	if _, err := io.ReadFull(c, body); err != nil {
-		return err
-	} else if err := response.ReadFrom(body); err != nil {
-		return err
-	}
-	return kerr.ErrorForCode(response.Topics[0].Partitions[0].ErrorCode)
+	return kerr.ErrorForCode(response.(*kmsg.OffsetCommitResponse).Topics[0].Partitions[0].ErrorCode)
+}
+
+// join makes it the group's only member.
+func (c committer) join() committer {
+	joined := c.mustAsk(&kmsg.JoinGroupRequest{
+		Version: 3, Group: delayedGroup, MemberID: c.member, SessionTimeoutMillis: 120_000, RebalanceTimeoutMillis: 60_000,
+		ProtocolType: "consumer", Protocols: []kmsg.JoinGroupRequestProtocol{{Name: "range"}},
+	}).(*kmsg.JoinGroupResponse)
+	c.member, c.generation = joined.MemberID, joined.Generation
+	c.mustAsk(&kmsg.SyncGroupRequest{Version: 2, Group: delayedGroup, MemberID: c.member, Generation: c.generation})
+	return c
+}
+
+func (c committer) leave() {
+	c.mustAsk(&kmsg.LeaveGroupRequest{Version: 2, Group: delayedGroup, MemberID: c.member})
+}
+
+// as is the same connection, in another's name.
+func (c committer) as(other committer) committer {
+	c.member, c.generation = other.member, other.generation
+	return c
 }
 
 func (c committer) mustCommit(offset int64) {
@@ -95,11 +140,14 @@ func TestADelayedCommitUndoesNoLaterOne(t *testing.T) {
 		later                []int64
 		want                 int64
 		staysOpen, forgotten bool
+		gap                  time.Duration
 	}{
 		"the client goes on":              {later: []int64{20}, want: 20},
 		"the client seeks back":           {later: []int64{5}, want: 5},
 		"it was the last":                 {want: held + 1},
 		"its close is not seen":           {later: []int64{20}, want: 20, staysOpen: true},
+		"the next comes much later":       {later: []int64{20}, want: 20, staysOpen: true, gap: time.Second},
+		"and follows a seek back":         {later: []int64{5}, want: 5, staysOpen: true, gap: time.Second},
 		"nor after a seek back":           {later: []int64{5}, want: 5, staysOpen: true},
 		"nor is the first a change":       {later: []int64{held}, want: held, staysOpen: true},
 		"nor long after":                  {later: []int64{20}, want: 20, staysOpen: true, forgotten: true},
@@ -118,7 +166,7 @@ func TestADelayedCommitUndoesNoLaterOne(t *testing.T) {
 					forgetCommits(t, c)
 				}
 				first.send(held) // as when a cut heals, and TCP sends the rest a round trip later
-				time.Sleep(20 * time.Millisecond)
+				time.Sleep(cmp.Or(story.gap, 20*time.Millisecond))
 				if first.send(held + 1); !story.staysOpen {
 					_ = first.Close()
 				}
@@ -165,7 +213,7 @@ func TestACommitThatNobodyAwaitsIsTakenFromANewerConnection(t *testing.T) {
 	})
 }
 
-func TestAClientThatReturnsToAnOldConnectionIsRefusedOnce(t *testing.T) {
+func TestAClientThatReturnsToAnOldConnectionIsRefusedOnceAndMustOpenAnother(t *testing.T) {
 	virtual.Run(t, func(t *testing.T, c *virtual.Cluster) {
 		n := c.Start(1)[0]
 		c.CreateTopic(orders, 1)
@@ -174,35 +222,114 @@ func TestAClientThatReturnsToAnOldConnectionIsRefusedOnce(t *testing.T) {
 		if err := first.commit(30); err != kerr.CoordinatorLoadInProgress {
 			t.Errorf("the first try gets %v", err)
 		}
-		first.mustCommit(30)
-		first.mustCommit(10)
+		if _, err := first.Read(make([]byte, 1)); err != io.EOF {
+			t.Errorf("its connection ends with %v", err)
+		}
+		third := dialCommitter(t, c, n)
+		third.mustCommit(30)
+		third.mustCommit(10)
 		dialCommitter(t, c, n).mustCommit(5)
+	})
+}
+
+func TestADelayedCommitOfANonMemberUndoesNoneOfAMemberThatHasComeAndGone(t *testing.T) {
+	virtual.Run(t, func(t *testing.T, c *virtual.Cluster) {
+		n := c.Start(1)[0]
+		c.CreateTopic(orders, 1)
+		alone := dialCommitter(t, c, n)
+		alone.mustCommit(3)
+		member := dialCommitter(t, c, n).join()
+		member.mustCommit(30)
+		member.leave()
+		alone.send(20)
+		time.Sleep(3 * time.Second)
+		if got := committedOffset(t, c); got != 30 {
+			t.Errorf("the commit is %d, and should be 30", got)
+		}
+	})
+}
+
+// A tool's seek looks the same, and many tools would fail if it were refused.
+func TestADelayedFirstCommitOfANonMemberUndoesNoneOfAMember(t *testing.T) {
+	virtual.Run(t, func(t *testing.T, c *virtual.Cluster) {
+		n := c.Start(1)[0]
+		c.CreateTopic(orders, 1)
+		tool, member := dialCommitter(t, c, n), dialCommitter(t, c, n).join()
+		member.mustCommit(30)
+		member.leave()
+		tool.send(20)
+		time.Sleep(3 * time.Second)
+		if got := committedOffset(t, c); got != 30 {
+			known.Shows(t, "delayed-commit", "%d has replaced 30", got)
+		}
+	})
+}
+
+func TestAMemberOfALaterGenerationIsNotDoubtedOnAnOldConnection(t *testing.T) {
+	virtual.Run(t, func(t *testing.T, c *virtual.Cluster) {
+		n := c.Start(1)[0]
+		c.CreateTopic(orders, 1)
+		old, member := dialCommitter(t, c, n), dialCommitter(t, c, n).join()
+		member.mustCommit(30)
+		old.as(member).join().mustCommit(40)
 	})
 }
 
 func TestADelayedCommitUndoesNoneOfAnEarlierCoordinator(t *testing.T) {
 	const held = 10
-	for name, later := range map[string][]int64{"the client goes on": {20}, "the client seeks back": {8, 5}} {
+	for name, story := range map[string]struct {
+		later  []int64
+		member bool
+	}{
+		"the client goes on":    {later: []int64{20}},
+		"the client seeks back": {later: []int64{8, 5}},
+		"a member seeks back":   {later: []int64{8, 5}, member: true},
+	} {
 		t.Run(name, func(t *testing.T) {
 			virtual.Run(t, func(t *testing.T, c *virtual.Cluster) {
 				coordinator := c.Start(1)[0]
 				c.CreateTopic(orders, 1)
 				second := dialCommitter(t, c, coordinator)
+				if story.member {
+					second = second.join()
+				}
 				second.mustCommit(1)
-				first := dialCommitter(t, c, c.Start(1)[0])
-				for _, offset := range later {
+				first := dialCommitter(t, c, c.Start(1)[0]).as(second)
+				if story.member {
+					second = dialCommitter(t, c, coordinator).as(second)
+				}
+				for _, offset := range story.later {
 					c.Await("the commit is taken", func() bool { return second.commit(offset) == nil })
 				}
 				coordinator.Stop()
 				time.Sleep(10 * time.Second)
 				first.send(held)
 				time.Sleep(3 * time.Second)
-				switch got, want := committedOffset(t, c), later[len(later)-1]; {
-				case got == held && want < held:
-					known.Shows(t, "delayed-commit", "%d has replaced %d", got, want)
-				case got != want:
+				if got, want := committedOffset(t, c), story.later[len(story.later)-1]; got != want {
 					t.Errorf("the commit is %d, and should be %d", got, want)
 				}
+			})
+		})
+	}
+}
+
+func TestATakeoverDoubtsNoMemberThatKeepsItsConnectionOrComesBackAtOnce(t *testing.T) {
+	for name, atOwner := range map[string]bool{"at a deputy": false, "at the owner": true} {
+		t.Run(name, func(t *testing.T) {
+			virtual.Run(t, func(t *testing.T, c *virtual.Cluster) {
+				owner := c.Start(1)[0]
+				c.CreateTopic(orders, 1)
+				other := c.Start(1)[0]
+				member := dialCommitter(t, c, map[bool]*virtual.Node{false: other, true: owner}[atOwner]).join()
+				time.Sleep(20 * time.Second)
+				member.mustCommit(20)
+				owner.Kill()
+				next := int64(5) // a seek back
+				if atOwner {
+					member, next = dialCommitter(t, c, other).as(member), 30
+				}
+				time.Sleep(5 * time.Second)
+				member.mustCommit(next)
 			})
 		})
 	}

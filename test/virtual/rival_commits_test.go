@@ -36,7 +36,7 @@ func TestAConsumerThatCommitsOftenShutsOutNoOtherOfItsPartition(t *testing.T) {
 				})
 				if slow.commit(story.offset) != nil {
 					time.Sleep(story.backoff)
-					slow.mustCommit(story.offset)
+					dialCommitter(t, c, n).mustCommit(story.offset)
 				}
 			})
 		})

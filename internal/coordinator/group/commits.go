@@ -53,8 +53,10 @@ type CommitRequest struct {
 	AsksIfOutdated bool `cbor:",omitempty"`
 	// Unawaited says that the client had hung up when its node read this.
 	Unawaited bool `cbor:",omitempty"`
-	// Unproved is how long before this came its client last showed that it uses the connection. Earlier builds leave it out.
+	// Unproved is how old its connection may have been when this came. The earliest builds leave it out.
 	Unproved time.Duration `cbor:",omitempty"`
+	// SentOnce says that this may be a tool's seek, which would not be repeated. It is not doubted for following the group's members.
+	SentOnce bool `cbor:",omitempty"`
 	// Audited is how long it has waited for its record in the audit log. Earlier builds ignore it.
 	Audited time.Duration `cbor:",omitempty"`
 	// Serial says that it came within [SerialPeriod] of its connection's last, and yet after that was answered.
@@ -133,24 +135,24 @@ func javaLength(text string) (length int) {
 	return length
 }
 
-// A keptCommit has the origin of its partition's last plain commit, if this owner took that. A request's commits share one.
+// A keptCommit has the origin of its partition's last plain commit, if that is known.
 type keptCommit struct {
 	Commit
 	origin *commitOrigin
 }
 
-func (g *group) commit(commit Commit, origin *commitOrigin) error {
-	if err := g.machine.admit(&commit); err != nil {
+func (g *group) commit(commit keptCommit) error {
+	if err := g.machine.admit(&commit.Commit); err != nil {
 		return err
 	}
-	key, value := commitKey(g.name, commit.Partition), encodeCommit(commit)
+	key, value := commitKey(g.name, commit.Partition), g.machine.encodeKept(commit)
 	// An offset's encoding grows as it rises, which must not stop a group in a full shard.
 	old, replaces := g.commits[commit.Partition]
 	grows := !replaces || len(commit.Metadata) > len(old.Metadata)
 	if grows && !g.hasRoomToKeep(g.machine.state.Growth(key, value)) {
 		return kerr.InvalidCommitOffsetSize
 	}
-	g.commits[commit.Partition] = keptCommit{commit, origin}
+	g.commits[commit.Partition] = commit
 	g.machine.state.Put(key, value)
 	g.supersede(commit.Partition, len(g.pending[commit.Partition]))
 	return nil

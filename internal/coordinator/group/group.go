@@ -99,6 +99,8 @@ type group struct {
 	maker      string // the user who first used it, if that is known
 	generation int32  // the consumer protocol calls it the group epoch
 	commits    map[format.Partition]keptCommit
+	// doubtedAt is for [group.hasRivals].
+	doubtedAt  time.Time
 	membership membership
 	// pending has, for each partition, the offsets that wait for an outcome, oldest first. parts are those that they are in.
 	pending map[format.Partition][]*pendingCommit

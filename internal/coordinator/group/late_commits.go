@@ -2,40 +2,62 @@ package group
 
 import (
 	"hash/crc32"
+	"time"
 
 	"github.com/twmb/franz-go/pkg/kerr"
 
 	"driftlog/internal/format"
 	"driftlog/internal/log/part"
+	"driftlog/internal/pause"
 	"driftlog/internal/timing"
 )
 
 // A client may give up on a commit, and commit again by another connection. The first must not then undo the second.
-// So an owner remembers how each partition's last commit came.
+// So each partition's last commit is kept with its origin.
 //
-// A deputy may have held it. So a commit is refused if one of its partitions has since had another, which reached its node later.
+// A deputy may have held a commit. So it is refused if one of its partitions has since had another, which reached its node later.
 //
-// The network may have held it, for any time. If its client has hung up, it may not follow a commit that came by another connection while its own was open,
-// nor go back from an earlier owner's. If the connection looks open, the commit is in doubt unless the client has used that connection since it last committed by another.
+// The network may have held it, for any time, with any number of others behind it. So it must be shown to have been sent after
+// the one that it replaces: it came by the same connection, or by one that was opened since, or from a later generation.
+// Any other is in doubt. Nothing that comes later on that connection proves more, so its node ends it, and a live client opens another.
 
-// ErrInDoubt refuses a commit until its client has shown that it still uses the connection. It is for the client's node, and not for the client.
+// ErrInDoubt refuses a commit for the age of its connection. It is for the client's node, and not for the client.
 var ErrInDoubt = kerr.OffsetNotAvailable
 
-// A commitOrigin says who sent a commit, by which connection, and when it reached that one's node.
+const (
+	// noConnection is the id in an origin if none is known to be the client's latest. A client's is odd.
+	noConnection = 2
+	// redialTime covers the members that lose their connections with an owner, and are back before the next has the shard.
+	redialTime = 2 * pause.Long
+)
+
+// A commitOrigin says who sent a commit, by which connection, and when it reached that one's node. A request's commits share one.
 type commitOrigin struct {
 	part.Connection
 	// member is a checksum of the id, which may be long. Two that share one cost a retry.
-	member uint32
+	member     uint32
+	generation int32
+	// settled says that the connection had been open for over redialTime.
+	settled bool
+	// inherited says that an earlier owner took the commit. Since is then when this one opened the shard.
+	inherited bool
 }
 
-// unproved is for when no connection is known to be the client's latest: a commit was in doubt, and was taken since
-// it moved nothing, or one has followed that has no origin, such as a transaction's. It is nil of nil.
+// unproved is for a commit that was in doubt, and was taken since it moved nothing, or for one with no origin, such as a transaction's.
+// It is nil of nil.
 func (o *commitOrigin) unproved() *commitOrigin {
-	const noConnection = 2 // a client's has an odd id
 	if o == nil || o.ID == noConnection {
 		return o
 	}
-	return &commitOrigin{part.Connection{ID: noConnection, Since: o.Since}, o.member}
+	return &commitOrigin{Connection: part.Connection{ID: noConnection, Since: o.Since}, member: o.member, generation: o.generation, inherited: o.inherited}
+}
+
+// inherit dates an origin that an earlier owner stored. It may be nil.
+func (m *machine) inherit(o *commitOrigin) *commitOrigin {
+	if o != nil {
+		o.Since, o.inherited = m.parts.now(), true
+	}
+	return o
 }
 
 // origin is nil if it is not known.
@@ -43,8 +65,13 @@ func (r datedCommit) origin() *commitOrigin {
 	if r.arrival.ID == 0 {
 		return nil
 	}
-	return &commitOrigin{r.arrival, crc32.ChecksumIEEE([]byte(r.From.Member))}
+	return &commitOrigin{
+		Connection: r.arrival, member: crc32.ChecksumIEEE([]byte(r.From.Member)), generation: r.From.Generation, settled: r.Unproved > redialTime,
+	}
 }
+
+// opened is no later than when the request's connection was made.
+func (r datedCommit) opened() time.Time { return r.arrival.Since.Add(-r.Unproved) }
 
 // refuseIfLate returns nil for a request that can undo no later one.
 func (g *group) refuseIfLate(r datedCommit, origin *commitOrigin) error {
@@ -63,31 +90,50 @@ func (g *group) refuseIfLate(r datedCommit, origin *commitOrigin) error {
 			delete(inDoubt, commit.Partition)
 		}
 	}
-	if len(inDoubt) > 0 {
-		return ErrInDoubt
+	if len(inDoubt) == 0 {
+		return nil
 	}
-	return nil
-}
-
-// doubts is true of a commit that may have been sent before the one that it would replace. Generations keep different members apart.
-func (g *group) doubts(r datedCommit, commit Commit, origin *commitOrigin) bool {
-	old, has := g.commits[commit.Partition]
-	if last := old.origin; last != nil {
-		return r.Unproved > 0 && last.member == origin.member && r.mayPrecede(last)
+	if !g.hasRivals(r) {
+		g.doubtedAt = r.arrival.Since
 	}
-	const toolsConnection = 2 * timing.Request // is younger than this
-	return has && commit.Offset < old.Offset && r.Unproved > min(g.machine.now-g.machine.openedAt, toolsConnection)
+	return ErrInDoubt
 }
 
 // overtakenBy allows for the error in a time that has come from another node. A commit that came during the wait for the audit log only
 // puts this one in doubt: each retry has that wait too, so another client could overtake them all.
 func (r datedCommit) overtakenBy(last *commitOrigin) bool {
-	return r.Unawaited && r.mayPrecede(last) || last.ID != r.arrival.ID && last.Since.Sub(r.arrival.Since) > timing.Tick+r.Audited
+	return !last.inherited && last.ID != r.arrival.ID && last.Since.Sub(r.arrival.Since) > timing.Tick+r.Audited
 }
 
-// mayPrecede is true if another connection has brought a commit since this one was last known to be in use. An earlier build does not say when that was.
-func (r datedCommit) mayPrecede(other *commitOrigin) bool {
-	return other.ID != r.arrival.ID && (r.Unproved == 0 || other.Since.After(r.arrival.Since.Add(-r.Unproved)))
+// doubts is true of a commit that may have been sent before the one that it would replace.
+func (g *group) doubts(r datedCommit, commit Commit, origin *commitOrigin) bool {
+	old, has := g.commits[commit.Partition]
+	last := old.origin
+	switch {
+	case last == nil: // an earlier write version's, a transaction's or a recovery's
+		const toolsConnection = 2 * timing.Request // is younger than this
+		return has && commit.Offset < old.Offset && r.Unproved > min(g.machine.now-g.machine.openedAt, toolsConnection)
+	case last.ID == origin.ID || r.opened().After(last.Since):
+		return false
+	case g.membership.empty():
+		return r.Unawaited || !g.isRivalsRetry(r) && !(r.SentOnce && last.generation >= 0)
+	case last.member != origin.member || origin.generation-last.generation > 0: // epochs wrap around
+		return false // the group has rebalanced since, and this member has heard of that
+	}
+	// Only a member that went back to an older connection within redialTime can have left a commit on this one.
+	redialled := last.inherited && last.settled && last.Since.Sub(r.opened()) < redialTime
+	return !redialled || commit.Offset < old.Offset || r.Unawaited
+}
+
+// hasRivals is true for a while after a commit was in doubt.
+func (g *group) hasRivals(r datedCommit) bool {
+	return r.arrival.Since.Sub(g.doubtedAt) < timing.Request
+}
+
+// isRivalsRetry is true of a non-member that has just come back on a new connection. Several may share a partition, and one
+// that commits often would otherwise put each retry of another in doubt again. Such a commit is under a second old.
+func (g *group) isRivalsRetry(r datedCommit) bool {
+	return g.hasRivals(r) && r.opened().After(g.doubtedAt) && r.Unproved < pause.Long
 }
 
 // takeCommit stores one of a request that is not late.
@@ -97,5 +143,5 @@ func (g *group) takeCommit(r datedCommit, commit Commit, origin *commitOrigin) e
 	} else if g.doubts(r, commit, origin) {
 		origin = origin.unproved()
 	}
-	return g.commit(commit, origin)
+	return g.commit(keptCommit{commit, origin})
 }

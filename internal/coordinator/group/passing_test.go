@@ -75,7 +75,7 @@ func TestEveryRequestAndAnswerIsTheSameAfterTheHop(t *testing.T) {
 	// Nodes of two builds go by these. Add to them, and change none.
 	maps.DeleteFunc(names, func(_ string, sent bool) bool { return !sent })
 	const known = `All Askers AsksIfOutdated Assigned Assignment Assignments Assignor Audited AwaitsCommits ByName CanSkipAssignment Client Commits Epoch From Furthest Generation Group Host ID Index Instance Leader LeaderEpoch
-		Marks Member Members Metadata Name NeedsAdd Offer Offset OnlyForward Owned Partition Partitions Pattern Producer Progress Protocol ProtocolType Protocols Rack Reader RebalanceTimeout Replaces Serial SessionTimeout Shard
+		Marks Member Members Metadata Name NeedsAdd Offer Offset OnlyForward Owned Partition Partitions Pattern Producer Progress Protocol ProtocolType Protocols Rack Reader RebalanceTimeout Replaces SentOnce Serial SessionTimeout Shard
 		SkipAssignment SlowToSettle Stable State TakesOffer Target Topic Topics TransactionalID Type Unawaited Unproved Unstable Wearies`
 	if got := slices.Sorted(maps.Keys(names)); !slices.Equal(got, strings.Fields(known)) {
 		t.Errorf("the fields are %s", strings.Join(got, " "))

@@ -14,14 +14,14 @@ import (
 //
 //	key                          value, after recordVersion
 //	1 group                      generation, idle since, protocol, that protocol's fields; its maker, if that is known
-//	2 group, topic id, index     offset, leader epoch, metadata
+//	2 group, topic id, index     offset, leader epoch, metadata; its origin, if that is known
 //	3 group, member              session timeout
 //	4 group, member              instance, client, timeouts, protocols, assignment; marked if it may have a revocation half done
 //	5 group, member              instance, rack, client, timeout, subscription, epochs, assignments; while it is settling beside a task, the end of that
 //	6 group, member              the deadlines of its session and its task, while they run, marked if a join or a claim is open; while it is settling, the end of that
 //	7                            the shard's clock, while anything depends on it
 //	8 group, part                the producer whose transaction it is
-//	9 group, part, partition     its place among the partition's pending offsets, and then as 2
+//	9 group, part, partition     its place among the partition's pending offsets, and then as 2, with no origin
 //	10                           the shard's term, once it has had a part
 //
 // Each commit and member has a record of its own, so that a change costs what it changes.
@@ -134,7 +134,7 @@ func (m *machine) loadRecord(rawKey string, rawValue []byte) error {
 		key.Fail("no such group")
 	case kind == commitRecord:
 		p := key.Partition()
-		g.commits[p] = keptCommit{Commit: decodeCommit(value, p)}
+		g.commits[p] = keptCommit{decodeCommit(value, p), m.inherit(decodeOrigin(value))}
 	case kind == partRecord:
 		g.loadPart(key, value)
 	case kind == pendingRecord:
@@ -193,6 +193,26 @@ func appendCommit(e *format.Encoder, commit Commit) []byte {
 
 func decodeCommit(d *format.Decoder, p format.Partition) Commit {
 	return Commit{Partition: p, Offset: d.Int(), LeaderEpoch: int32(d.Int()), Metadata: d.Text()}
+}
+
+func (m *machine) encodeKept(commit keptCommit) []byte {
+	e := beginValue()
+	appendCommit(e, commit.Commit)
+	if o := commit.origin; o != nil && m.writeVersion != nil && m.writeVersion().Has(format.CommitOrigins) {
+		e.Uint(o.ID)
+		e.Checksum(o.member)
+		e.Int(int64(o.generation))
+		e.Bool(o.settled)
+	}
+	return e.Buf
+}
+
+// decodeOrigin reads what follows a commit, and returns nil if nothing does.
+func decodeOrigin(d *format.Decoder) *commitOrigin {
+	if !d.More() {
+		return nil
+	}
+	return &commitOrigin{Connection: part.Connection{ID: d.Uint()}, member: d.Checksum(), generation: int32(d.Int()), settled: d.Bool()}
 }
 
 func (c *classic) encode(e *format.Encoder) {

@@ -40,6 +40,7 @@ func Salvage(rawKey string, rawValue []byte) (s Salvaged, wanted bool, err error
 		s.Term = part.Term(value.Uint31())
 	case commitRecord:
 		s.Commit = decodeCommit(value, key.Partition())
+		decodeOrigin(value) // no connection outlives its cluster
 	case partRecord:
 		s.Part, s.Producer = (&group{name: s.Group}).decodePartName(key), part.DecodeProducer(value)
 	case pendingRecord:

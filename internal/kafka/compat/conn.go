@@ -109,6 +109,13 @@ func (c *Conn) BearsReconnection() bool {
 	return c.Gets(NudgeProducer) && !c.LacksIdempotence() && !c.IsMember()
 }
 
+// RedialsAtOnce is true of a client that loses less time by a reset than by an orderly end. franz-go reads no idle connection, so
+// it learns of the end with its next request. After a reset that write fails, and it dials again with no back-off.
+func (c *Conn) RedialsAtOnce() bool { return c.Gets(NudgeProducer) && !c.HasProduced() }
+
+// RepeatsAdminRequests is true of Java and franz-go, whose admin clients try again by themselves when a connection ends.
+func (c *Conn) RepeatsAdminRequests() bool { return c.Gets(NudgeProducer) && !c.Gets(SlowRevocation) }
+
 // Closed is called once. Requests may still be running.
 func (c *Conn) Closed() {
 	c.registry.senders.leave(c)

@@ -17,7 +17,7 @@ const (
 type Relayed struct {
 	// Host is the client's, or empty if the relay's word is not taken for it.
 	Host string
-	// Age is how much older the client's connection may be than the relay's.
+	// Age is how much older the client's connection may be than the relay's. The server adds the time that the greeting took.
 	Age time.Duration
 	// Note is for the [Protocol].
 	Note any
@@ -95,6 +95,7 @@ func (gs *greetings) begin(s *Server, a *arrival, enter func(*arrival)) {
 			g.conn.Close()
 		case spared && relayed != nil:
 			a.relayed, a.notBefore = relayed, a.notBefore.Add(-relayed.Age)
+			relayed.Age += time.Since(g.began) // the network may have held the relay's words too
 			enter(a)
 		}
 	})

@@ -1,0 +1,42 @@
+// What a node does about a request that the network may have held while its client went on by another connection.
+// A request is no older than its connection, and nothing else bounds its age: see journal/bugs/delayed-commit.md.
+
+package api
+
+import (
+	"time"
+
+	"driftlog/internal/kafka/compat"
+	"driftlog/internal/pause"
+)
+
+// openedAt is before the client sent any request on the connection, other than a greeting that it waited for. Only the reader may call it.
+// It counts the wait at a door, and any long one in the listen backlog. A short one cannot be told from none.
+func (c *conn) openedAt() time.Time {
+	opened := c.server.transport.TimeOf(c.accepted)
+	if relayed := c.Relayed(); relayed != nil && c.transactingSince.Before(opened) {
+		opened = opened.Add(-relayed.Age)
+	}
+	if latest := c.transactingSince.Add(pause.Long); latest.Before(opened) {
+		return latest
+	}
+	return opened
+}
+
+// retire ends a connection that is too old for what its client asks, so that the retry comes on a new one. It does not wait.
+// The client first gets its answers, or a heartbeat or a fetch on the same connection would fail too.
+func (c *conn) retire() {
+	if c.dismissed.Swap(true) {
+		return
+	}
+	c.server.transport.CountDropped("too old to show that a request is new")
+	go func() {
+		for until := c.server.now() + quietWait; c.client.RedialsAtOnce() && c.server.now() < until && c.server.ctx.Err() == nil; {
+			if sleep(c.server.ctx, compat.WireGap/4); c.IsQuiet() {
+				c.Dismiss(false)
+				return
+			}
+		}
+		c.Dismiss(true)
+	}()
+}
