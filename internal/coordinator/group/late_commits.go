@@ -21,7 +21,7 @@ import (
 // the one that it replaces: it came by the same connection, or by one that was opened since, or from a later generation.
 // Any other is in doubt. Nothing that comes later on that connection proves more, so its node ends it, and a live client opens another.
 
-// ErrInDoubt refuses a commit for the age of its connection. It is for the client's node, and not for the client.
+// ErrInDoubt refuses a commit or a deletion for the age of its connection. It is for the client's node, and not for the client.
 var ErrInDoubt = kerr.OffsetNotAvailable
 
 const (

@@ -16,7 +16,11 @@ import (
 )
 
 func (s *Server) deleteGroups(ctx context.Context, req *kmsg.DeleteGroupsRequest) kmsg.Response {
-	names := withoutRepeats(req.Groups, func(name string) string { return name })
+	c := callOf(ctx)
+	if c.mayHaveOutlived(defaultAdminTimeout) {
+		return nil
+	}
+	groups, names := c.deletingGroups(), withoutRepeats(req.Groups, func(name string) string { return name })
 	allowed, records := map[string]bool{}, []audit.Record{}
 	for _, name := range names {
 		if allowed[name] = callerOf(ctx).Authorize(auth.Delete, auth.Group(name)); allowed[name] {
@@ -33,9 +37,9 @@ func (s *Server) deleteGroups(ctx context.Context, req *kmsg.DeleteGroupsRequest
 		} else if unrecorded != nil {
 			return shard.Refused[struct{}](errNotRecorded)
 		}
-		return callOf(ctx).groups().Delete(group.DeleteRequest{Group: name})
+		return groups.Delete(group.DeleteRequest{Group: name})
 	}, func(name string, _ struct{}, err error) {
-		if allowed[name] {
+		if c.noteDoubt(err); allowed[name] {
 			results = append(results, resultOf(err))
 		}
 		resp.Groups = append(resp.Groups, kmsg.DeleteGroupsResponseGroup{Group: name, ErrorCode: compat.GroupCode(err)})

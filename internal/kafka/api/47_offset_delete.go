@@ -15,6 +15,10 @@ import (
 )
 
 func (s *Server) offsetDelete(ctx context.Context, req *kmsg.OffsetDeleteRequest) kmsg.Response {
+	c := callOf(ctx)
+	if c.mayHaveOutlived(defaultAdminTimeout) {
+		return nil
+	}
 	finder := s.newTopicFinder(ctx, auth.Read)
 	if err := finder.refresh(); err != nil {
 		return &kmsg.OffsetDeleteResponse{ErrorCode: compat.GroupCode(err)}
@@ -42,7 +46,8 @@ func (s *Server) offsetDelete(ctx context.Context, req *kmsg.OffsetDeleteRequest
 	if err != nil {
 		return &kmsg.OffsetDeleteResponse{ErrorCode: errNotRecorded.Code}
 	}
-	errs, err := callOf(ctx).groups().DeleteCommits(deletion).Wait(ctx)
+	errs, err := c.deletingGroups().DeleteCommits(deletion).Wait(ctx)
+	c.noteDoubt(err)
 	if attempt.end(ctx, errs, err); err != nil {
 		return &kmsg.OffsetDeleteResponse{ErrorCode: compat.GroupCode(err)}
 	}

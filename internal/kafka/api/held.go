@@ -4,11 +4,16 @@
 package api
 
 import (
+	"errors"
 	"time"
 
+	"driftlog/internal/coordinator/group"
 	"driftlog/internal/kafka/compat"
+	"driftlog/internal/log/part"
 	"driftlog/internal/pause"
 )
+
+const reasonHeld = "too old to show that a request is new"
 
 // openedAt is before the client sent any request on the connection, other than a greeting that it waited for. Only the reader may call it.
 // It counts the wait at a door, and any long one in the listen backlog. A short one cannot be told from none.
@@ -29,7 +34,7 @@ func (c *conn) retire() {
 	if c.dismissed.Swap(true) {
 		return
 	}
-	c.server.transport.CountDropped("too old to show that a request is new")
+	c.server.transport.CountDropped(reasonHeld)
 	go func() {
 		for until := c.server.now() + quietWait; c.client.RedialsAtOnce() && c.server.now() < until && c.server.ctx.Err() == nil; {
 			if sleep(c.server.ctx, compat.WireGap/4); c.IsQuiet() {
@@ -39,4 +44,25 @@ func (c *conn) retire() {
 		}
 		c.Dismiss(true)
 	}()
+}
+
+// mayHaveOutlived is for a deletion that takes whatever there is when it comes. It doubts one whose timeout may have passed on the way.
+// That is any on an old connection, so it spares the clients that would not try again. Theirs are doubted once somebody has done it again.
+func (c *call) mayHaveOutlived(timeout time.Duration) bool {
+	if c.conn.client.RepeatsAdminRequests() && time.Since(c.sender.OpenedAt) > timeout {
+		c.sender.Doubt()
+	}
+	return c.sender.Doubted()
+}
+
+// deletingGroups is [call.groups] for a deletion. Its outcomes are for [call.noteDoubt].
+func (c *call) deletingGroups() *group.Coordinator {
+	c.shardOrigin().Connection = part.Connection{ID: c.sender.Connection, Since: c.sender.OpenedAt}
+	return c.groups()
+}
+
+func (c *call) noteDoubt(err error) {
+	if errors.Is(err, group.ErrInDoubt) {
+		c.sender.Doubt()
+	}
 }
