@@ -54,3 +54,49 @@ A tool that keeps one connection open is refused once, if another tool or a cons
 **What is left.** Origins are not stored, so a held commit that goes forward is taken by the next coordinator. `TestADelayedCommitUndoesNoneOfAnEarlierCoordinator` shows that, as `delayed-commit`.
 Left to try: store when a group last had a commit by a new connection, and doubt only older connections. Earlier builds refuse a group's record with more fields, so that needs a new format.
 A network that lets one held commit through, and holds the next for 250 ms more with the close hidden, also gets past the rule.
+
+## Proof in place of time
+
+**Who found it.** Independent tests of the core and of the clients, which followed up the last paragraph above.
+
+**How it showed.** A stock Java member on a link of 2 Mbit/s was cut off for 33 s. After the cut its `commitSync` was acknowledged, and some 20 s later the group's offsets went back. librdkafka showed the same, with no proxy and one node.
+A held commit of a consumer with `assign()` replaced a member's. A door that had been cut off from the nodes delivered Sarama's old commits.
+
+**The causes.**
+
+- A commit that came 250 ms after a refused one passed for a retry. A kernel's backlog on a thin link does just that.
+- Nothing was doubted if the last commit was another member's, though no generation keeps a non-member out of an empty group.
+- A connection's age left out its wait at a door, and the door relayed what a client had sent though it had hung up.
+- A new coordinator knew no origins.
+
+**The fix.** A commit is taken if it came by the connection of the one that it replaces, by one that was opened since, or from a later generation. Any other is refused, and its connection is never trusted again.
+The node answers what is in flight and ends the connection, so the retry comes on a new one. The wait of 250 ms is gone.
+From write version 5 a commit is stored with its connection's id, a checksum of its member, and its generation. A door's wait counts in the age, and a door drops a client that it has held for a second and that has hung up.
+
+| considered | why not |
+|---|---|
+| Take a retry that repeats the refused offsets | An automatic commit repeats its offsets too, without waiting. |
+| Take a second commit from a client that sends one at a time | It needs a new guess at who the client is, and none of them promises that. |
+| Take TCP's acknowledgement of the refusal as proof | A closed socket does answer with a reset, but any proxy acknowledges for it. |
+| Reset at once, with no answer | A heartbeat or a fetch on the same connection would fail too, and franz-go would look for its coordinator again just after a fault. |
+| End the connection with a FIN for all | franz-go reads no idle connection, so it would lose its retry and back off again. It, Java and librdkafka get a reset once all is answered. KafkaJS doubles its back-off at a reset, so it and the rest get a FIN. |
+| Hide the origin in the unused bits of a commit's leader epoch | It needs no new version, but leaves 16 bits for the connection, and is a trap for the next reader. |
+| Store the commit's date, to spare members that reconnect during a takeover | The store's dates are a second coarse, and the gap to be shown is 50 ms. |
+
+**Three exceptions,** each for a healthy client that the rule would hurt.
+
+- Non-members that share a partition would doubt each other for ever. So for 3.5 s after a doubt in its group, a non-member's commit is taken from a connection that is newer than that doubt and under a second old.
+- A member that loses its connection with the owner is often back before the next owner has the shard. Its commit is taken if it goes forward, its connection was opened within 2 s of that, and the stored commit came by one that was over 2 s old.
+  To be harmed, a member would have to open a connection, give it up, go back to an older one, seek back and lose its coordinator, all in 2 s.
+- A tool that seeks on an old connection, after members have come and gone, looks like a held commit. Only Java's and franz-go's would try again. For the others a connection's first commit to a group is not doubted for following a member's.
+  That is what is left of `delayed-commit`. I looked for a way to tell librdkafka's admin client from its consumer, but both greet and ask for Metadata alike.
+
+**The cost.** A client that goes back to an older connection has one refusal, as before, and now one new connection. franz-go does so at most changes of coordinator without a door. Sarama may have to start a fetch again, which takes it 2 s.
+Non-members that share a partition reconnect whenever they take turns. A stored commit is about 15 bytes larger, by arithmetic, and after a takeover each has 56 bytes more in memory until it is replaced.
+kafka-go joins anew if its connection ends, but it has one for each generation, and so never goes back to an older one.
+
+**The tests** are in `test/virtual/delayed_commits_test.go`, with `TestAMemberWhoseConnectionIsTooOldForItsCommitKeepsItsPartitions` for the real clients and `TestAHeldClientThatHasHungUpIsNotPassedOn` for the door.
+The fault runs' checker let an unacknowledged commit land at any time. It now may not land once its own client has had a later one acknowledged. Nothing orders it against other clients' commits, so those stay free.
+
+**What is left** besides. A proxy that accepts a connection long before it dials, as a frozen HAProxy does, hides that part of its age. It matters only for a client that commits without waiting for ApiVersions.
+A commit that follows a transaction's, or one from before the raise, has no origin to go by, and is doubted only if it goes back.

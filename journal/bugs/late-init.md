@@ -12,3 +12,7 @@ To close the connection, as for EndTxn, would have relied on every client's surv
 **The cost.** A successor on an older connection, such as an admin client that fences producers, waits for one backoff. Nodes of 5b3c11be do not take part.
 
 **The test** is `TestALateInitProducerIDFencesNobodyAndARepeatedOneDoes`, at the owner and at deputies.
+
+**A second look,** after [commits](delayed-commit.md#proof-in-place-of-time) were found to take time for proof. Here too, whatever follows the refusal counts as a retry. But that needs two requests held on one connection,
+and a producer has one in flight, and closes its connection when it gives that up. KafkaJS may not, and it is the one client that a closed connection can end. So this stays as it is. The harm would be a fenced producer, and no loss.
+A door no longer passes on the InitProducerId, the JoinGroup or the batch of a client that has hung up while it was held.
