@@ -3,6 +3,7 @@ package sim
 import (
 	"bytes"
 
+	"driftlog/internal/batch"
 	"driftlog/internal/log/lane"
 )
 
@@ -36,7 +37,7 @@ func (w *world) misjudgesRange(r *lane.Read) bool {
 func (n *node) judgeCrossing(r *lane.Read) (next int64) {
 	if r.Bytes == 0 {
 		return r.Offset
-	} else if len(r.Batches) != 1 || !bytes.Equal(r.Batches[0], lane.MarkerAt(r.Start-1)) {
+	} else if len(r.Batches) != 1 || !bytes.Equal(r.Batches[0], lane.MarkerAt(r.Start-1, batch.Batch(r.Batches[0]).LeaderEpoch())) {
 		n.failf("wrong read: %v serves %v from %d, and it starts at %d", n, r.Partition, r.Offset, r.Start)
 	}
 	return r.Start

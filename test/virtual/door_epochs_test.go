@@ -10,7 +10,9 @@ import (
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kgo"
 	"github.com/twmb/franz-go/pkg/kmsg"
+	"github.com/twmb/franz-go/pkg/kversion"
 
+	"driftlog/internal/batch"
 	"driftlog/test/virtual"
 )
 
@@ -99,6 +101,35 @@ func TestAGroupGoesOnFromItsCommitWhetherItComesThroughADoorOrNot(t *testing.T) 
 				t.Fatal(err)
 			}
 			member.Close()
+		}
+	})
+}
+
+// A position with no epoch is not checked, so its consumer would go on at that offset in a topic that is made again.
+func TestAMarkerThatIsMadeUpHasTheLeaderEpochOfTheOneThatItStandsFor(t *testing.T) {
+	virtual.Run(t, func(t *testing.T, c *virtual.Cluster) {
+		c.Start(1, virtual.WithDoorPort)
+		c.CreateTopic("payments", 1)
+		old := kgo.MaxVersions(kversion.V2_7_0())
+		p := &scriptedPayer{Client: c.Client(kgo.MaxVersions(kversion.V3_6_0())), t: t, cluster: c}
+		p.init()
+		p.add(0)
+		p.write(0, 0, nil)
+		p.end(kgo.TryCommit, nil)
+		plain := &scriptedReader{c.DoorClient(old), t, c, 1 << 20, false}
+		librdkafka := &scriptedReader{c.DoorClient(old, kgo.SoftwareNameAndVersion("librdkafka", "2.16.1")), t, c, 1 << 20, false}
+		epochOfMarker := func(r *scriptedReader) int32 {
+			var marker batch.Batch
+			c.Await("the marker", func() bool { marker = batch.First(r.ask(1).RecordBatches); return marker != nil })
+			return marker.LeaderEpoch()
+		}
+		stored := epochOfMarker(plain)
+		if held := epochOfMarker(librdkafka); held != stored {
+			t.Errorf("the marker that was held has the epoch %d, and the stored one %d", held, stored)
+		}
+		plain.deleteBefore(2)
+		if crossing := epochOfMarker(plain); crossing != stored {
+			t.Errorf("the marker that crosses a gap has the epoch %d, and the stored one had %d", crossing, stored)
 		}
 	})
 }

@@ -33,6 +33,8 @@ const (
 type Skip struct {
 	from, to  int64
 	committed bool
+	// leaderEpoch is that of the batch before to.
+	leaderEpoch int32
 	// followsEvents says that this connection has brought the events up to from.
 	followsEvents bool
 	// held says that it has reached the partition's end, and cleared that the client has handled all the events before it.
@@ -94,20 +96,21 @@ func (f *Fetch) Skip(r *lane.Read, s *Skip, now instant) (_ *Skip, again bool) {
 	}
 	if r.Bytes == 0 {
 		if f.Gets(HeldMarkers) && s.reachesEnd(r) && s.mayEnd(f.InNoGroup, now) {
-			marker := lane.MarkerAt(s.to - 1) // the stored one may have expired
+			marker := lane.MarkerAt(s.to-1, s.leaderEpoch) // the stored one may have expired
 			r.Batches, r.Bytes = append(r.Batches, marker), len(marker)
 		}
 		return s, false
 	}
-	for _, hidden := range archive.Hidden(r.Batches, r.Aborts) {
-		if !hidden {
+	var leaderEpoch int32
+	for b, hidden := range archive.Hidden(r.Batches, r.Aborts) {
+		if leaderEpoch = b.LeaderEpoch(); !hidden {
 			return s, false
 		}
 	}
 	if s == nil {
 		s = f.beginSkip(r, r.Offset)
 	}
-	s.to = NextOffset(r)
+	s.to, s.leaderEpoch = NextOffset(r), leaderEpoch
 	clear(r.Batches)
 	r.Offset, r.Batches, r.Bytes, r.Aborts = s.to, r.Batches[:0], 0, nil
 	return s, true
@@ -238,9 +241,9 @@ func BlankAborts(r *lane.Read) {
 	var inRun, misread bool
 	for b, hidden := range archive.Hidden(r.Batches, r.Aborts) {
 		if hidden && inRun {
-			batch.Batch(pieces[len(pieces)-1]).Place(b.NextOffset()-1, lane.AnyLeaderEpoch)
+			batch.Batch(pieces[len(pieces)-1]).Place(b.NextOffset()-1, b.LeaderEpoch())
 		} else if hidden {
-			pieces = append(pieces, lane.MarkerAt(b.NextOffset()-1))
+			pieces = append(pieces, lane.MarkerAt(b.NextOffset()-1, b.LeaderEpoch()))
 		} else {
 			pieces = append(pieces, b)
 		}

@@ -15,10 +15,11 @@ import (
 // A consumer that commits by events stands at a marker once it has read a transaction. When that marker is deleted it has
 // missed nothing, and must not be told to reset its position. See [format.Gap].
 
-// MarkerAt takes a reader past an offset that has nothing for it, and past all before. Clients heed only its offset.
-func MarkerAt(offset int64) batch.Batch {
+// MarkerAt takes a reader past an offset that has nothing for it, and past all before. Its leader epoch becomes that of the reader's
+// position. With none, the reader would not notice a topic that is made again.
+func MarkerAt(offset int64, leaderEpoch int32) batch.Batch {
 	marker := batch.Marker(0, 0, true, -1)
-	marker.Place(offset, AnyLeaderEpoch)
+	marker.Place(offset, leaderEpoch)
 	return marker
 }
 
@@ -30,11 +31,19 @@ func (r *Read) JudgeRange(p *format.PartitionState) {
 }
 
 // crossesGap serves a read that is in range and before the start, and reports whether it is one.
-func (r *Read) crossesGap(maxBytes int, atLeastOne bool) bool {
+func (r *Read) crossesGap(p *format.PartitionState, maxBytes int, atLeastOne bool) bool {
 	if r.Offset < r.Start {
-		r.take(MarkerAt(r.Start-1), r.Start, maxBytes, atLeastOne)
+		r.take(MarkerAt(r.Start-1, epochBeforeStart(p)), r.Start, maxBytes, atLeastOne)
 	}
 	return r.Offset < r.Start
+}
+
+// epochBeforeStart is the oldest that is remembered, if that offset's own is not. No epoch ends before the start: see [endOfEpoch].
+func epochBeforeStart(p *format.PartitionState) int32 {
+	if len(p.Epochs) == 0 {
+		return AnyLeaderEpoch
+	}
+	return max(epochAt(p, AnyLeaderEpoch, p.Start-1), p.Epochs[0].LeaderEpoch)
 }
 
 // findGaps fills in those of the trims. What cannot be read counts as events.

@@ -39,7 +39,7 @@ func (l *Log) read(memory Memory, r *Read, recent *recentBodies, maxBytes int, a
 	if r.Err = err; err != nil {
 		return
 	}
-	if r.JudgeRange(p); r.Err != nil || r.Offset >= r.Limit() || r.crossesGap(maxBytes, atLeastOne) {
+	if r.JudgeRange(p); r.Err != nil || r.Offset >= r.Limit() || r.crossesGap(p, maxBytes, atLeastOne) {
 		return
 	}
 	if r.Committed && p.Parts.HasAborts() {
@@ -56,7 +56,7 @@ func (l *Log) read(memory Memory, r *Read, recent *recentBodies, maxBytes int, a
 
 // ReadSighted is [Log.Read] for an offset that a partition has, wherever it was found.
 func ReadSighted(memory Memory, r *Read, p *fold.Sighting, maxBytes int, atLeastOne bool) {
-	if r.crossesGap(maxBytes, atLeastOne) {
+	if r.crossesGap(&p.PartitionState, maxBytes, atLeastOne) {
 		return
 	}
 	if r.Committed && p.Parts.HasAborts() {
