@@ -175,6 +175,7 @@ func (c *Checkpoint) tagged() []tagged {
 		taggedTrash(10, &c.Trash),
 		taggedParts(20, c.Partitions),
 		taggedGaps(23, c.Partitions),
+		taggedPartitionsOpenGaps(27, c.Partitions),
 		taggedNeeds(29, &c.Needs),
 		taggedKeptRoots(30, c.History.Roots),
 	}

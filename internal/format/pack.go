@@ -262,6 +262,7 @@ type Trim struct {
 	// enough that the owner can delete what each one frees.
 	KeptFrom int64
 	Gap      Gap
+	OpenGap  *OpenGap
 }
 
 func (e *Encoder) Trim(t Trim) {

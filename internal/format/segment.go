@@ -125,12 +125,14 @@ func (s *Segment) tagged() []tagged {
 		taggedParts(22, moved),
 		taggedGaps(23, moved),
 		taggedTrimGaps(25, s.Upkeep.Trims),
+		taggedPartitionsOpenGaps(27, moved),
 		taggedNeeds(29, &s.Needs),
 		taggedList(30, Compaction, &s.Upkeep.Bases, (*Encoder).baseNotice, (*Decoder).baseNotice),
 		taggedCopies(32, &s.Upkeep.Copies),
 		taggedRoots(34, s.Upkeep.movedRoots()),
 		taggedValue(41, Compaction, &s.Date, (*Encoder).date, (*Decoder).date),
 		taggedSavings(42, s.Runs),
+		taggedTrimsOpenGaps(61, s.Upkeep.Trims),
 	}
 }
 

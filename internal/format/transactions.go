@@ -34,9 +34,10 @@ type Parts struct {
 	// Aborts are all those whose markers are at AbortsFrom or later, in that order. The others are only in packs.
 	Aborts     []Abort
 	AbortsFrom int64
-	// MarkedTo is the offset after the last marker. It and Gap are hints.
+	// MarkedTo is the offset after the last marker. It and the gaps are hints.
 	MarkedTo int64
 	Gap      Gap
+	OpenGap  *OpenGap
 }
 
 // keptAborts is how many stay in a partition's state once they are packed, so that a reader who is a little behind needs no pack.

@@ -12,6 +12,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kadm"
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kgo"
+	"github.com/twmb/franz-go/pkg/kversion"
 
 	"driftlog/internal/store"
 	"driftlog/test/known"
@@ -150,4 +151,37 @@ func TestAReaderAtAnEarlierMarkerIsNotOutOfRangeThoughTheTrimCouldReadNothing(t 
 			t.Error(err)
 		}
 	})
+}
+
+// The partition has eight offsets of ended transactions, of which those from 5 on have no event, and then a part with events at 8 and 9.
+func TestAReaderBeforeAnOpenTransactionThatIsDeletedIsInRangeOnlyIfThatAborts(t *testing.T) {
+	for _, starts := range [][]int64{{10}, {9, 10}} {
+		for how, from := range map[kgo.TransactionEndTry]int64{kgo.TryAbort: 5, kgo.TryCommit: 10} {
+			t.Run(fmt.Sprint(starts, how), func(t *testing.T) {
+				virtual.Run(t, func(t *testing.T, c *virtual.Cluster) {
+					r := startReader(t, c, 3, 11)
+					p := &scriptedPayer{Client: c.Client(kgo.MaxVersions(kversion.V3_6_0())), t: t, cluster: c}
+					p.init()
+					p.add(0)
+					p.write(0, 0, nil)
+					p.write(0, 1, nil)
+					for _, start := range starts {
+						r.deleteBefore(start)
+					}
+					time.Sleep(2 * time.Minute) // for a checkpoint
+					faults["kill-all"](c, nil)
+					time.Sleep(10 * time.Second)
+					p.end(how, nil)
+					time.Sleep(5 * time.Second)
+					for offset := range int64(10) {
+						if offset >= from {
+							r.want(offset, 5*time.Second, 11, 9)
+						} else if err := kerr.ErrorForCode(r.ask(offset).ErrorCode); err != kerr.OffsetOutOfRange {
+							t.Errorf("a reader that has missed an event from %d on gets %v", offset, err)
+						}
+					}
+				})
+			})
+		}
+	}
 }

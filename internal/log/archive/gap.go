@@ -13,8 +13,8 @@ import (
 // maxGapChunks bounds how far back a search goes through aborted events, at a round trip for each chunk.
 const maxGapChunks = 32
 
-// A GapSearch fills in a trim's [format.Gap]. It goes back from the new start until it meets an event that was not aborted.
-// The gap only grows, so one whose search has been cut short is still true.
+// A GapSearch fills in a trim's [format.Gap] and [format.OpenGap]. It goes back from the new start until it meets an event that was committed.
+// The gaps only grow, so those of a search that has been cut short are still true.
 type GapSearch struct {
 	Trim *format.Trim
 	// State and Root are the partition's at one moment before the trim.
@@ -24,31 +24,66 @@ type GapSearch struct {
 	metEvent bool
 }
 
-// From is where the gap begins so far.
-func (s *GapSearch) From() int64 { return s.Trim.Start - s.Trim.Gap.Hidden }
+// From is where the wider gap begins so far.
+func (s *GapSearch) From() int64 {
+	if open := s.Trim.OpenGap; open != nil {
+		return s.Trim.Start - open.Hidden
+	}
+	return s.Trim.Start - s.Trim.Gap.Hidden
+}
 
-// Over is true at once of a partition that has had no marker since the trim's last offset, so most read nothing.
+// Over is true at once of a partition that has had no marker since the trim's last offset, and no open part before it. So most read nothing.
 func (s *GapSearch) Over() bool {
-	return s.metEvent || s.Trim.Start > s.State.Parts.MarkedTo || s.From() <= s.State.Start
+	parts := &s.State.Parts
+	return s.metEvent || s.Trim.Start > parts.MarkedTo && parts.OpenBefore(s.Trim.Start) == 0 || s.From() <= s.State.Start
 }
 
 // Take is given batches that have the offset before [GapSearch.From], and the aborts that concern them.
 func (s *GapSearch) Take(data []byte, aborts []format.Abort) {
-	to := s.From()
-	if data = batch.Before(data, to); len(data) == 0 {
+	to, start := s.From(), s.State.Start
+	if data = batch.Before(data, to); len(data) == 0 || batch.Next([][]byte{data}, 0) < to {
 		s.metEvent = true
 		return
 	}
-	from := max(batch.First(data).BaseOffset(), s.State.Start)
+	next := batch.First(data).BaseOffset()
+	from, sureFrom := next, next // after the last event that was committed, and the last that may yet be
 	for b, hidden := range Hidden([][]byte{data}, aborts) {
-		if !hidden && !b.Control() && b.Count() > 0 {
-			from, s.metEvent = max(from, min(b.NextOffset(), to)), true
+		if b.BaseOffset() > next { // what is missing may have been events
+			from, s.metEvent = b.BaseOffset(), true
+		}
+		switch next = min(b.NextOffset(), to); {
+		case hidden || b.Count() == 0:
+		case s.isOpen(b):
+			sureFrom = next
+		default:
+			from, s.metEvent = next, true
 		}
 	}
-	if from == s.State.Start { // it goes on into the old gap
+	if sureFrom = max(sureFrom, from); sureFrom <= start { // each goes on into the old gap
+		sureFrom = s.State.ReadableFrom()
+	}
+	if old := s.State.Parts.OpenGap; from <= start && old != nil {
+		from = start - old.Hidden
+	} else if from <= start {
 		from = s.State.ReadableFrom()
 	}
-	s.Trim.Gap.Hidden = s.Trim.Start - from
+	s.widenTo(sureFrom, from)
+}
+
+func (s *GapSearch) isOpen(b batch.Batch) bool {
+	parts := &s.State.Parts
+	i := parts.Index(b.ProducerID())
+	return b.Transactional() && i >= 0 && parts.Open[i].First <= b.BaseOffset()
+}
+
+// widenTo leaves the gap as it is once an open part has been met. The search may have been given a later state since.
+func (s *GapSearch) widenTo(sureFrom, from int64) {
+	t := s.Trim
+	if t.OpenGap != nil {
+		t.OpenGap = &format.OpenGap{Hidden: t.Start - from, Parts: t.OpenGap.Parts, AsOf: t.OpenGap.AsOf}
+	} else if t.Gap.Hidden = t.Start - sureFrom; from < sureFrom {
+		t.OpenGap = &format.OpenGap{Hidden: t.Start - from, Parts: s.State.Parts.OpenBefore(t.Start), AsOf: s.State.End}
+	}
 }
 
 // FindGaps takes searches through what is packed, sharing their round trips.

@@ -192,7 +192,9 @@ func (s *State) applyRun(run *format.Run, from int32) error {
 			return err
 		}
 	}
-	p.End += run.Count
+	if p.End += run.Count; len(run.Markers) > 0 {
+		p.SettleGap()
+	}
 	p.Runs = append(p.Runs, format.StoredRun{
 		Base: run.Base, End: p.End, MaxTimestamp: run.MaxTimestamp, Segment: s.Next, From: from, Bytes: run.Bytes,
 	})
