@@ -40,7 +40,17 @@ The commonest case needs no read: a trim that ends just after the partition's la
 
 We did not have a trim refused when its read fails. A trim is how an operator gets readers past a pack that is lost or not served, and retention would stop at such a pack.
 Nor would that help with an earlier build's trims, whose events are gone. While gets hang, DeleteRecords still waits up to 5 s, or half of its timeout, for that read. No promise bounds that time.
-Left to try: find the gap later, once the store serves the pack and before that is deleted.
+
+## Finding the gap later
+
+Retention now puts a trim off while its search fails, for eight rounds at most, which is a few minutes. A pack that is lost or damaged is not waited for.
+DeleteRecords cannot wait. But it frees no pack: retention's next round does, and that now searches again first, and may widen the gap. That also covers an earlier build's DeleteRecords.
+`TestRetentionWaitsForAGapOnlyForSomeMinutes` and `TestAGapThatATrimCouldNotReadIsFoundOnceTheStoreAnswers` fail without that.
+
+It costs a second read of a chunk after each DeleteRecords in a partition that has had transactions. While a pack is not served, the lane's transactional partitions keep their events those minutes longer.
+
+The test that is expected to fail now asks while the store still fails. That reader could be told to try again, but then so would those whom the operator's trim was meant to get past the pack.
+Also left are a failure that outlasts the rounds, a cleaning or another trim before the second search, and events that were not yet packed.
 
 ## Sarama
 

@@ -120,13 +120,17 @@ func TestAConsumerSkipsNothingOnceAllThatItHasReadHasExpired(t *testing.T) {
 	}
 }
 
+func losePackGets(c *virtual.Cluster) (heal func()) {
+	return c.Store.Fault(func(request virtual.Request, fate *virtual.Fate) {
+		fate.Lost = request.Op == store.Get && strings.Contains(request.Key, "packs/")
+	})
+}
+
 // deleteUnread deletes packed events while the store answers no get from a pack.
 func deleteUnread(t *testing.T, c *virtual.Cluster, before int64) *scriptedReader {
 	r := startReader(t, c, 3, 11)
 	time.Sleep(5 * time.Minute)
-	defer c.Store.Fault(func(request virtual.Request, fate *virtual.Fate) {
-		fate.Lost = request.Op == store.Get && strings.Contains(request.Key, "packs/")
-	})()
+	defer losePackGets(c)()
 	r.deleteBefore(before)
 	return r
 }
@@ -142,10 +146,41 @@ func TestAReaderAtTheLastMarkerIsNotOutOfRangeThoughTheTrimCouldReadNothing(t *t
 	})
 }
 
+func TestAGapThatATrimCouldNotReadIsFoundOnceTheStoreAnswers(t *testing.T) {
+	virtual.Run(t, func(t *testing.T, c *virtual.Cluster) {
+		r := deleteUnread(t, c, 4)
+		time.Sleep(time.Minute)
+		r.wantRange(1, 4)
+	})
+}
+
+func TestRetentionWaitsForAGapOnlyForSomeMinutes(t *testing.T) {
+	for outage, from := range map[time.Duration]int64{time.Minute: 5, 10 * time.Minute: 7} {
+		t.Run(fmt.Sprint(outage), func(t *testing.T) {
+			virtual.Run(t, func(t *testing.T, c *virtual.Cluster) {
+				r := startReader(t, c, 3, 11)
+				time.Sleep(5 * time.Minute)
+				heal := losePackGets(c)
+				if _, err := r.Admin().AlterTopicConfigs(t.Context(), []kadm.AlterConfig{{Name: "retention.ms", Value: new("1000")}}, "payments"); err != nil {
+					t.Fatal(err)
+				}
+				time.Sleep(outage)
+				heal()
+				time.Sleep(time.Minute)
+				r.wantRange(from, 8)
+			})
+		})
+	}
+}
+
 func TestAReaderAtAnEarlierMarkerIsNotOutOfRangeThoughTheTrimCouldReadNothing(t *testing.T) {
 	virtual.Run(t, func(t *testing.T, c *virtual.Cluster) {
 		known.Expect(t, "commit-at-a-deleted-marker")
-		if err := kerr.ErrorForCode(deleteUnread(t, c, 2).ask(1).ErrorCode); err == kerr.OffsetOutOfRange {
+		r := startReader(t, c, 3, 11)
+		time.Sleep(5 * time.Minute)
+		defer losePackGets(c)()
+		r.deleteBefore(2)
+		if err := kerr.ErrorForCode(r.ask(1).ErrorCode); err == kerr.OffsetOutOfRange {
 			known.Shows(t, "commit-at-a-deleted-marker", "a reader that has missed only a marker gets %v", err)
 		} else if err != nil {
 			t.Error(err)

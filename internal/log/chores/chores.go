@@ -89,8 +89,9 @@ type Chores struct {
 	inheritedListed bool
 	// undated says that Pack's last attempt to date its segments has failed.
 	undated bool
-	// ages is Expire's.
-	ages archive.Ages
+	// ages and gapFailures are Expire's.
+	ages        archive.Ages
+	gapFailures int
 	// soundTo is Rewrite's, for [archive.Keeper.Misdated].
 	soundTo map[format.Partition]int64
 	// sweepStep is how many packs the next Sweep looks at.
@@ -452,7 +453,9 @@ func (c *Chores) Expire(ctx context.Context) (freed int, err error) {
 		keeper := c.keeper(s)
 		keeper.Ages, keeper.Backlogged = &c.ages, backlogged
 		trims, packs, err = keeper.Expire(ctx, s.history, s.logs(), now)
-		return errors.Join(err, c.findGaps(ctx, s, trims))
+		var unread error
+		trims, unread = c.findGaps(ctx, s, trims)
+		return errors.Join(err, unread)
 	})
 	if c.noteAges(s, latest); len(trims) == 0 {
 		return 0, damage
