@@ -14,6 +14,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kgo"
 	"github.com/twmb/franz-go/pkg/kversion"
 
+	"driftlog/internal/batch"
 	"driftlog/internal/store"
 	"driftlog/test/known"
 	"driftlog/test/virtual"
@@ -219,4 +220,33 @@ func TestAReaderBeforeAnOpenTransactionThatIsDeletedIsInRangeOnlyIfThatAborts(t 
 			})
 		}
 	}
+}
+
+func TestAReaderAtAMarkerThatWasCleanedAwayAndDeletedIsNotOutOfRange(t *testing.T) {
+	virtual.Run(t, func(t *testing.T, c *virtual.Cluster) {
+		c.Start(1)
+		c.CreateTopic("payments", 1)
+		configure(t, c, "payments", "cleanup.policy", "compact,delete", "max.compaction.lag.ms", "1000")
+		producer := c.Client(kgo.TransactionalID("payer"))
+		for _, key := range []string{"a", "b", "c"} {
+			if err := errors.Join(producer.BeginTransaction(), producer.ProduceSync(t.Context(), &kgo.Record{Topic: "payments", Key: []byte(key), Value: []byte(key)}).FirstErr(),
+				producer.EndTransaction(t.Context(), kgo.TryCommit)); err != nil {
+				t.Fatal(err)
+			}
+		}
+		r := &scriptedReader{c.Client(kgo.MaxVersions(kversion.V2_7_0())), t, c, 1 << 20, false}
+		c.Await("the markers are cleaned away", func() bool {
+			time.Sleep(time.Second)
+			return !batch.First(r.ask(3).RecordBatches).Control()
+		})
+		for _, start := range []int64{2, 4} {
+			r.deleteBefore(start)
+			if err := kerr.ErrorForCode(r.ask(start - 1).ErrorCode); err != nil {
+				t.Errorf("a reader that has missed only the marker at %d gets %v", start-1, err)
+			}
+			if err := kerr.ErrorForCode(r.ask(start - 2).ErrorCode); err != kerr.OffsetOutOfRange {
+				t.Errorf("a reader that has missed the event at %d gets %v", start-2, err)
+			}
+		}
+	})
 }

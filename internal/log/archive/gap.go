@@ -56,7 +56,9 @@ func (s *GapSearch) Take(data []byte, aborts []format.Abort) {
 		case s.isOpen(b):
 			sureFrom = next
 		default:
-			from, s.metEvent = next, true
+			if after, has := afterLastEvent(b, next); has {
+				from, s.metEvent = after, true
+			}
 		}
 	}
 	if sureFrom = max(sureFrom, from); sureFrom <= start { // each goes on into the old gap
@@ -68,6 +70,23 @@ func (s *GapSearch) Take(data []byte, aborts []format.Abort) {
 		from = s.State.ReadableFrom()
 	}
 	s.widenTo(sureFrom, from)
+}
+
+// afterLastEvent looks only before an offset. A cleaned or imported batch also covers offsets that have no event, such as those of dropped markers.
+func afterLastEvent(b batch.Batch, to int64) (after int64, has bool) {
+	if b.Span() == int64(b.Count()) {
+		return to, true
+	}
+	err := b.Each(b.BaseOffset(), func(r *batch.Record) bool {
+		if r.Offset < to {
+			after, has = r.Offset+1, true
+		}
+		return r.Offset < to
+	})
+	if err != nil {
+		return to, true
+	}
+	return after, has
 }
 
 func (s *GapSearch) isOpen(b batch.Batch) bool {
