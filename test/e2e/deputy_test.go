@@ -296,13 +296,13 @@ func TestADeputyThatWakesPassesOnNoOldCommit(t *testing.T) {
 	inEachShape(t, func(t *testing.T, s shape) {
 		ctx := begin(t)
 		_, owner, others := startLedger(ctx, t, s, 3)
-		deputy, direct := others[0], dialTool(ctx, t, owner)
+		deputy := others[0]
 		open := dialTool(ctx, t, deputy)
 		eventually(ctx, t, func() error { return open.commit(commitTo("", -1, 1))() })
 
 		freeze(t, deputy)
 		inSocket, inBacklog := open.commit(commitTo("", -1, 2)), dialTool(ctx, t, deputy).commit(commitTo("", -1, 3))
-		eventually(ctx, t, func() error { return direct.commit(commitTo("", -1, 10))() })
+		eventually(ctx, t, func() error { return dialTool(ctx, t, owner).commit(commitTo("", -1, 10))() })
 		deputy.Resume()
 
 		if first, second := inSocket(), inBacklog(); first != kerr.NotCoordinator || second != kerr.NotCoordinator {
@@ -311,7 +311,7 @@ func TestADeputyThatWakesPassesOnNoOldCommit(t *testing.T) {
 		if at := open.position(ctx); at != 10 {
 			t.Errorf("the group is at %d", at)
 		}
-		eventually(ctx, t, func() error { return open.commit(commitTo("", -1, 11))() })
+		eventually(ctx, t, func() error { return dialTool(ctx, t, deputy).commit(commitTo("", -1, 11))() }) // open is older than the last commit
 	})
 }
 
