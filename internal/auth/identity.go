@@ -139,7 +139,8 @@ func (p *Policy) checkDenial(acl format.ACL) error {
 		return invalid("a denial's host is an IP address, a range such as 10.0.0.0/8, or *")
 	case !isUser:
 		return invalid("a denial's principal is written User:NAME")
-	case p.security.Tokens: // whose users may have any name, and are not recorded
+	case p.security.Tokens && (!p.security.Certificates || !strings.Contains(strings.TrimRight(name, "="), "=")):
+		// A token's user may have any name, and is not recorded. Base64's padding is no attempt at a subject.
 	case strings.Contains(name, "=") && p.credentialsOf(name) == nil && !isSubject(name):
 		return invalid(`that is no user's name, and could be no certificate's: write a subject as Kafka does, such as CN=till,O=Kestrel\, Inc., ` +
 			`or as "openssl x509 -noout -subject -nameopt RFC2253" does after "subject="`)

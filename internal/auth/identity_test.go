@@ -169,15 +169,20 @@ func TestADenialThatCouldMatchNobodyIsRefused(t *testing.T) {
 	}
 }
 
-func TestAnyUserOfATokenCanBeDenied(t *testing.T) {
-	r := newRig(t)
-	r.apply(format.AccessChange{Security: &format.Security{Tokens: true}})
-	r.grant("allow User:* * read literal a")
-	resp := r.ask(&kmsg.CreateACLsRequest{Creations: []kmsg.CreateACLsRequestCreation{{
-		ResourceType: kmsg.ACLResourceTypeTopic, ResourceName: "a", ResourcePatternType: literal, Principal: "User:YW5uYQ==", Host: "*", Operation: Read, PermissionType: deny,
-	}}})
-	if result := resp.(*kmsg.CreateACLsResponse).Results[0]; result.ErrorCode != 0 || r.Vouched("User:YW5uYQ==", host).Allows(Read, Topic("a")) {
-		t.Errorf("the denial got %+v", result)
+func TestAUserOfATokenCanBeDeniedUnlessItPassesForAMisspeltSubject(t *testing.T) {
+	for _, c := range []struct {
+		principal           string
+		certificates, taken bool
+	}{{"User:YW5uYQ==", false, true}, {"User:YW5uYQ==", true, true}, {"User:uid=ann", false, true}, {"User:CN = till", true, false}, {"User:cn=till=", true, false}} {
+		r := newRig(t)
+		r.apply(format.AccessChange{Security: &format.Security{Tokens: true, Certificates: c.certificates}})
+		r.grant("allow User:* * read literal a")
+		resp := r.ask(&kmsg.CreateACLsRequest{Creations: []kmsg.CreateACLsRequestCreation{{
+			ResourceType: kmsg.ACLResourceTypeTopic, ResourceName: "a", ResourcePatternType: literal, Principal: c.principal, Host: "*", Operation: Read, PermissionType: deny,
+		}}})
+		if result := resp.(*kmsg.CreateACLsResponse).Results[0]; (result.ErrorCode == 0) != c.taken || r.Vouched(c.principal, host).Allows(Read, Topic("a")) == c.taken {
+			t.Errorf("%+v got %+v", c, result)
+		}
 	}
 }
 

@@ -11,8 +11,11 @@ whose name has "=" must exist first, but a user of tokens never exists in the cl
 **Cause:** internal/auth/identity.go, Policy.checkDenial, takes a name with "=" only if it has a SCRAM credential or is a certificate's subject, even in
 a cluster that takes tokens and no certificates.
 
-**Fix.** A cluster that takes tokens takes a denial of any name.
+**The first fix was too wide.** It took a denial of any name wherever tokens were taken. An independent test of it found that a cluster with tokens and certificates then took `CN = till`,
+as plain openssl prints it, in silence, and the certificate went on reading.
 
-**Test.** `TestAnyUserOfATokenCanBeDenied`.
+**Fix.** With tokens and no certificates any name can be denied. With both, so can a name whose `=` are all at its end.
 
-**Cost.** In a cluster that takes both tokens and certificates, a denial of a misspelt subject is no longer refused, since it could be a token's user.
+**Test.** `TestAUserOfATokenCanBeDeniedUnlessItPassesForAMisspeltSubject`.
+
+**What is left.** With both, a token's user such as `uid=ann` cannot be told from a misspelt subject. Its denial is refused with an error, until that name has been given a password.
