@@ -40,7 +40,9 @@ The same risk was in `TestGroupSharesATopicAndResumesFromItsCommits` and `TestPr
 
 When either check of order fails, it now prints each node's refusals by error, its closed connections by reason, and each producer's first lines about retries.
 
-We did not excuse disorder after a "not connected", since that could hide a fault of ours in the same run. Setting a `ClientID` would only narrow the gap. No test provokes the race, which needs a goroutine to lose its core.
+We did not excuse disorder after a "not connected", since that could hide a fault of ours in the same run. Setting a `ClientID` would only narrow the gap. The race needs a goroutine to lose its core.
+
+**It is listed as `old-sarama-reorders`.** `TestOldSaramaKeepsTheOrderOfItsFirstEvents` provokes it without `connect.first`, by a slow logger and a slow encoder.
 
 ## Other guesses
 

@@ -3,6 +3,7 @@
 package clients
 
 import (
+	"cmp"
 	"encoding/binary"
 	"fmt"
 	"io"
@@ -96,6 +97,36 @@ func TestIdempotentOldSaramaFailsNoEventForARetry(t *testing.T) {
 			known.Shows(t, "old-sarama-idempotent", "%s has failed with %s", failures[0].Key, failures[0].Error)
 		} else if len(producer.all(Ack)) <= events {
 			known.Shows(t, "old-sarama-idempotent", "it hangs")
+		}
+	})
+}
+
+// The race is in the client's first dial, so each try is a new producer.
+func TestOldSaramaKeepsTheOrderOfItsFirstEvents(t *testing.T) {
+	forEachClient(t, among(oldSarama), func(t *testing.T, client Client) {
+		const tries, events = 20, 12
+		r := newRig(t, 2, directly, func(r *rig) { r.firstNodes = 1 })
+		for try := range tries {
+			producer := r.startProducer(client, Settings{"connect.first": "false", "slow.callbacks": "true"})
+			key := func(n int) string { return fmt.Sprintf("%d-%02d", try, n) }
+			for n := range events {
+				r.must(Producer{producer.Driver}.Send(key(n), "x"))
+			}
+			r.waitFor("every outcome", func() bool { return len(producer.all(Ack, Failure)) == events })
+			r.stop(producer)
+			acks := producer.all(Ack)
+			slices.SortFunc(acks, func(a, b Report) int {
+				return cmp.Or(cmp.Compare(a.Partition, b.Partition), cmp.Compare(a.Offset, b.Offset))
+			})
+			for i := 1; i < len(acks); i++ {
+				if acks[i].Partition != acks[i-1].Partition || acks[i].Key > acks[i-1].Key {
+					continue
+				} else if !strings.Contains(producer.log.String(), "broker not connected") {
+					t.Fatalf("%s is behind %s, though the client failed no batch itself", acks[i].Key, acks[i-1].Key)
+				}
+				known.Shows(t, "old-sarama-reorders", "%s is behind %s, in try %d", acks[i].Key, acks[i-1].Key, try+1)
+				return
+			}
 		}
 	})
 }

@@ -3,7 +3,9 @@ package main
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"log"
+	"strings"
 	"sync"
 	"time"
 
@@ -26,6 +28,11 @@ func produceWithSarama(j job) error {
 		return err
 	}
 	config.Producer.Transaction.ID = j.settings["transactional.id"]
+	var stall time.Duration
+	if j.settings["slow.callbacks"] == "true" {
+		stall = 20 * time.Millisecond
+		sarama.Logger = slowValidation{log.Default(), stall + stall/2}
+	}
 	producer, err := newSaramaProducer(j, config)
 	if err != nil {
 		return err
@@ -60,10 +67,33 @@ func produceWithSarama(j job) error {
 			continue
 		}
 		undecided.Add(1)
-		producer.Input() <- &sarama.ProducerMessage{Topic: j.topic, Key: sarama.ByteEncoder(key), Value: sarama.ByteEncoder(value)}
+		producer.Input() <- &sarama.ProducerMessage{Topic: j.topic, Key: sarama.ByteEncoder(key), Value: slowEncoder{sarama.ByteEncoder(value), stall}}
 	}
 	undecided.Wait()
 	return nil
+}
+
+// A slowEncoder and a slowValidation stand for goroutines that lose their cores: the one that makes batches, and one that is about to dial.
+type slowEncoder struct {
+	sarama.ByteEncoder
+	stall time.Duration
+}
+
+func (e slowEncoder) Encode() ([]byte, error) {
+	time.Sleep(e.stall)
+	return e.ByteEncoder.Encode()
+}
+
+type slowValidation struct {
+	*log.Logger
+	stall time.Duration
+}
+
+func (l slowValidation) Println(words ...any) {
+	if strings.HasPrefix(fmt.Sprint(words...), "ClientID is the default") {
+		time.Sleep(l.stall)
+	}
+	l.Logger.Println(words...)
 }
 
 // newSaramaProducer begins to dial the topic's leaders before any event is sent, if it is given connect.first=true.
