@@ -3,6 +3,8 @@
 package virtual_test
 
 import (
+	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -11,6 +13,7 @@ import (
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kadm"
+	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kgo"
 	"github.com/twmb/franz-go/pkg/kmsg"
 
@@ -182,5 +185,32 @@ func TestAnImportHonoursOrReportsEachEntryOfItsLists(t *testing.T) {
 		if !slices.ContainsFunc(m.warnings, func(w string) bool { return strings.Contains(w, `"absent"`) }) {
 			t.Errorf("its warnings are %q", m.warnings)
 		}
+	})
+}
+
+func (o operator) trimOrders(before int64) error {
+	deleted, err := o.Admin().DeleteRecords(o.t.Context(), kadm.Offsets{orders: {0: {Topic: orders, At: before}}})
+	return cmp.Or(err, deleted.Error())
+}
+
+func TestAnImportsLockLiftsNoProtection(t *testing.T) {
+	virtual.Run(t, func(t *testing.T, c *virtual.Cluster) {
+		m := startMigration(t, c)
+		m.followAndStop()
+		m.to.configureOrders("deletion.protection=true")
+		m.from.did(nil, m.from.trimOrders(4))
+		if err := m.to.trimOrders(10); !errors.Is(err, kerr.PolicyViolation) {
+			t.Errorf("the trim of a protected topic gets %v", err)
+		}
+		m.wantRefusal("which deletion.protection keeps")
+		m.to.wantOrdersBetween(0, 10)
+
+		m.to.configureOrders("deletion.protection=false")
+		m.from.configureOrders("deletion.protection=true")
+		m.cutOver()
+		if err := m.to.trimOrders(10); !errors.Is(err, kerr.PolicyViolation) {
+			t.Errorf("the trim of a protected topic's copy gets %v", err)
+		}
+		m.to.wantOrdersBetween(4, 10)
 	})
 }

@@ -66,16 +66,15 @@ func (s *Server) deleteRecords(ctx context.Context, req *kmsg.DeleteRecordsReque
 	return resp
 }
 
-// mayTrim returns an error code for the topic that the finder has just found. While one is imported, its start follows its source's.
+// mayTrim returns an error code for the topic that the finder has just found. While a compacted one is imported, its start follows its source's.
 func (s *Server) mayTrim(finder *topicFinder, name string) int16 {
 	switch settings := &finder.last.Settings; {
 	case finder.refreshErr != nil:
 		return compat.CodeRetry
-	case settings.Importing:
 	case settings.Protected:
 		s.config.Audit.Note(finder.ctx, audit.Record{Action: "events.delete", Resource: "topic", Name: name, Outcome: audit.Failed, Reason: catalog.ErrProtected.Error()})
 		return kerr.PolicyViolation.Code
-	case settings.Cleaning.On && !settings.Deletes:
+	case settings.Cleaning.On && !settings.Deletes && !settings.Importing:
 		return kerr.PolicyViolation.Code // it would take keys' last values
 	}
 	return 0

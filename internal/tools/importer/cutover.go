@@ -126,6 +126,9 @@ func (im *importer) unlock(ctx context.Context) error {
 	changes := map[string]map[string]*string{}
 	for _, t := range topics {
 		changes[t.name] = map[string]*string{catalog.ImportLock: nil}
+		if t.protected {
+			changes[t.name][catalog.Protection] = new("true")
+		}
 	}
 	if err := im.insist(ctx, func() error { return im.target.configure(ctx, changes) }); err != nil {
 		return err

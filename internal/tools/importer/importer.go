@@ -63,6 +63,8 @@ type topic struct {
 	partitions          []*partition
 	lost                []LostSetting
 	compacted, finished bool
+	// protected says that the source has deletion.protection.
+	protected bool
 }
 
 type partition struct {

@@ -24,6 +24,11 @@ func (im *importer) prepare(ctx context.Context, plans []*plan) error {
 		}
 		wanted, _ := carry(p.source.settings)
 		wanted[catalog.ImportLock], wanted[catalog.ImportSource] = "true", p.source.identity
+		if p.target != nil && p.has(catalog.Protection) == "true" {
+			wanted[catalog.Protection] = "true" // which only an operator lifts
+		} else if wanted[catalog.Protection] == "true" {
+			delete(wanted, catalog.Protection) // which comes with the unlock, since it would stop the trims
+		}
 		switch {
 		case p.finished:
 		case p.target == nil:

@@ -12,6 +12,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kerr"
 	"golang.org/x/sync/errgroup"
 
+	"driftlog/internal/catalog"
 	"driftlog/internal/sleep"
 )
 
@@ -125,10 +126,14 @@ func (im *importer) trim(ctx context.Context, partitions []*partition) error {
 		}
 		goal := func(p *partition) int64 { return min(p.trimTo, p.copied.Load()) }
 		due := slices.DeleteFunc(slices.Clone(partitions), func(p *partition) bool { return goal(p) <= starts[p.place] })
-		unlocked, err := im.target.unlocked(ctx, placesOf(due))
+		settings, err := im.target.settings(ctx, topicsOf(placesOf(due)))
 		var before kadm.Offsets
 		for _, p := range due {
-			if !unlocked[p.topic] {
+			switch has := overridesOf(settings[p.topic]); {
+			case has[catalog.ImportLock] != "true": // see [link.unlocked]
+			case has[catalog.Protection] == "true":
+				return refuse("the source has deleted the offsets of %v before %d, which %s keeps in the target: remove that setting there until the cutover", p.place, goal(p), catalog.Protection)
+			default:
 				before.AddOffset(p.topic, p.index, goal(p), -1)
 			}
 		}

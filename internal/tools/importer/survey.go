@@ -201,7 +201,7 @@ func (l *link) isImported(ctx context.Context, at position) (imported bool, err 
 func topicOf(p *plan) *topic {
 	overrides, lost := carry(p.source.settings)
 	settings, _ := catalog.ParseSettings(overrides) // which the target has taken
-	return &topic{name: p.name, lost: lost, finished: p.finished, compacted: settings.Cleaning.On}
+	return &topic{name: p.name, lost: lost, finished: p.finished, compacted: settings.Cleaning.On, protected: settings.Protected}
 }
 
 // adopt replaces what the importer knows of its topics. It looks up how far each new partition has been copied and compared.
