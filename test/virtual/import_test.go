@@ -214,3 +214,23 @@ func TestAnImportsLockLiftsNoProtection(t *testing.T) {
 		m.to.wantOrdersBetween(4, 10)
 	})
 }
+
+func TestAnImportGoesOnIfAnotherAddsTheSamePartitionsFirst(t *testing.T) {
+	for name, before := range map[string]kmsg.Key{"its request": kmsg.CreatePartitions, "its look at the target": kmsg.Metadata} {
+		t.Run(name, func(t *testing.T) {
+			virtual.Run(t, func(t *testing.T, c *virtual.Cluster) {
+				m := startMigration(t, c)
+				m.followAndStop()
+				m.from.did(m.from.Admin().CreatePartitions(t.Context(), 1, orders))
+				overtake := func() {
+					m.from.did(m.from.Admin().CreatePartitions(t.Context(), 1, orders))
+					m.to.did(m.to.Admin().CreatePartitions(t.Context(), 2, orders))
+				}
+				m.source.beforeNext(kmsg.DescribeConfigs, "", func() { m.target.beforeNext(before, "", overtake) })
+				if ends := m.cutOver().Topics[0].Ends; len(ends) != 3 {
+					t.Errorf("the topic ends at %v", ends)
+				}
+			})
+		})
+	}
+}

@@ -118,9 +118,27 @@ func (l *link) grow(ctx context.Context, req *kmsg.CreatePartitionsRequest) erro
 		return l.wrap(err)
 	}
 	for _, topic := range resp.Topics {
-		if err := l.failure("adding partitions to "+topic.Topic, topic.ErrorCode, topic.ErrorMessage); err != nil {
+		err := l.failure("adding partitions to "+topic.Topic, topic.ErrorCode, topic.ErrorMessage)
+		if errors.Is(err, kerr.InvalidPartitions) { // another run may have added them
+			asked := slices.IndexFunc(req.Topics, func(t kmsg.CreatePartitionsRequestTopic) bool { return t.Topic == topic.Topic })
+			if has, failure := l.partitions(ctx, topic.Topic); failure != nil || asked >= 0 && has >= int(req.Topics[asked].Count) {
+				err = failure
+			}
+		}
+		if err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+func (l *link) partitions(ctx context.Context, name string) (count int, _ error) {
+	resp, err := l.metadata(ctx, name)
+	if err != nil {
+		return 0, err
+	}
+	for _, topic := range resp.Topics {
+		count, err = len(topic.Partitions), l.failure(name, topic.ErrorCode, nil)
+	}
+	return count, err
 }

@@ -135,6 +135,9 @@ func (im *importer) check(ctx context.Context, p *plan) error {
 	case locked && !ours:
 		return refuse("topic %s is being imported from another cluster, or from an earlier topic of that name: delete it from the target, or leave it out", p.name)
 	case p.target.partitions > p.source.partitions:
+		if now, err := im.source.partitions(ctx, p.name); err != nil || now > p.source.partitions { // another run has seen them first
+			return cmp.Or(err, errors.New("the source's topics are growing"))
+		}
 		return refuse("topic %s has %d partitions in the target, and only %d in the source: delete it from the target, or leave it out", p.name, p.target.partitions, p.source.partitions)
 	case ours:
 		return nil
