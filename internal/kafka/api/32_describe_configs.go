@@ -159,8 +159,16 @@ func (s *Server) describeTopic(overrides map[string]string) []describedSetting {
 	if value, given := s.backend.Topics.ClusterSettings().Overrides[catalog.CompressionType]; given {
 		defaults = withOverrides(defaults, map[string]string{catalog.CompressionType: value}, kmsg.ConfigSourceDynamicDefaultBrokerConfig)
 	}
-	return withOverrides(defaults, overrides, kmsg.ConfigSourceDynamicTopicConfig)
+	settings := withOverrides(defaults, overrides, kmsg.ConfigSourceDynamicTopicConfig)
+	for i := range settings {
+		settings[i].ReadOnly = slices.Contains(notForCopies, settings[i].Name)
+	}
+	return settings
 }
+
+// notForCopies are shown as read-only, which MirrorMaker leaves out. Kafka refuses all of a topic's settings if it does not know one,
+// and the copy then gets the brokers' retention. deletion.protection is not here, since a copy in another Driftlog must have it.
+var notForCopies = []string{catalog.ImportLock, catalog.ImportSource, catalog.RequireIdempotence}
 
 // describeBroker takes an id. With none it gives only what has been set for the cluster, as Kafka does.
 func (s *Server) describeBroker(c *conn, id string) ([]describedSetting, error) {

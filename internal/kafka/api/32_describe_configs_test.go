@@ -2,14 +2,17 @@ package api
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"driftlog/internal/auth"
+	"driftlog/internal/catalog"
 	"driftlog/internal/format"
 	"driftlog/internal/kafka/wire"
+	"driftlog/test/known"
 )
 
 var (
@@ -103,4 +106,24 @@ func TestThereIsNothingToElectOrReassign(t *testing.T) {
 	if listed := ask[*kmsg.ListPartitionReassignmentsResponse](c, &kmsg.ListPartitionReassignmentsRequest{}); listed.ErrorCode != 0 || len(listed.Topics) > 0 {
 		t.Errorf("%+v", listed)
 	}
+}
+
+// MirrorMaker copies each setting that is neither a default nor read-only.
+func TestMirrorMakerIsGivenNoSettingThatKafkaWouldRefuse(t *testing.T) {
+	known.Expect(t, "mirror-of-a-protected-topic")
+	inVirtualTime(t, Config{}, func(_ *testing.T, s *testServer) {
+		var copied []string
+		for _, setting := range s.describeTopic(map[string]string{
+			"retention.ms": "-1", catalog.ImportLock: "true", catalog.ImportSource: "kafka", catalog.RequireIdempotence: "true", catalog.Protection: "true",
+		}) {
+			if setting.Name == catalog.Protection && !setting.ReadOnly {
+				known.Shows(t, "mirror-of-a-protected-topic", "it would copy %s", setting.Name)
+			} else if !setting.IsDefault && !setting.ReadOnly {
+				copied = append(copied, setting.Name)
+			}
+		}
+		if !slices.Equal(copied, []string{"retention.ms"}) {
+			t.Errorf("it would copy %v", copied)
+		}
+	})
 }
