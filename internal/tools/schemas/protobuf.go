@@ -6,7 +6,10 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io/fs"
 	"maps"
+	"strings"
+	"sync/atomic"
 
 	"github.com/bufbuild/protocompile"
 	"github.com/twmb/franz-go/pkg/sr"
@@ -43,19 +46,38 @@ func protobufDecoder(text string, references []source) (decoder, error) {
 	for _, reference := range references {
 		files[reference.name] = reference.text
 	}
-	resolver := &protocompile.SourceResolver{Accessor: protocompile.SourceAccessorFromMap(files)}
+	var spelledOut atomic.Bool
+	resolver := protocompile.ResolverFunc(func(path string) (protocompile.SearchResult, error) {
+		text, has := files[path]
+		if !has {
+			return protocompile.SearchResult{}, fs.ErrNotExist
+		}
+		if parsed, err := parseProtobuf(path, text); err == nil && parsed.spellsOutMaps {
+			spelledOut.Store(true)
+			return protocompile.SearchResult{Proto: parsed.file}, nil
+		}
+		return protocompile.SearchResult{Source: strings.NewReader(text)}, nil
+	})
 	compiler := protocompile.Compiler{Resolver: protocompile.WithStandardImports(resolver)}
 	compiled, err := compiler.Compile(context.Background(), name)
+	if err == nil && spelledOut.Load() {
+		err = validate(compiled[0])
+	}
 	if err != nil {
 		return nil, err
 	}
+	parsed, err := parseProtobuf(name, text)
+	if err != nil {
+		return nil, err
+	}
+	declared := parsed.declared
 	options := protojson.MarshalOptions{UseProtoNames: true, EmitDefaultValues: true, Resolver: compiled.AsResolver()}
 	return func(payload []byte) (json.RawMessage, error) {
 		path, payload, err := new(sr.ConfluentHeader).DecodeIndex(payload, maxNesting)
 		if err != nil {
 			return nil, err
 		}
-		kind, err := messageAt(compiled[0].Messages(), path)
+		kind, err := messageAt(compiled[0].Messages(), declared, path)
 		if err != nil {
 			return nil, err
 		}
@@ -71,12 +93,20 @@ func protobufDecoder(text string, references []source) (decoder, error) {
 	}, nil
 }
 
-func messageAt(messages protoreflect.MessageDescriptors, path []int) (kind protoreflect.MessageDescriptor, _ error) {
+// messageAt counts as Confluent's deserializer does: only the messages that the text declares.
+func messageAt(messages protoreflect.MessageDescriptors, declared map[protoreflect.FullName]bool, path []int) (kind protoreflect.MessageDescriptor, _ error) {
 	for _, index := range path {
-		if index < 0 || index >= messages.Len() {
+		kind = nil
+		for i := 0; i < messages.Len() && index >= 0; i++ {
+			if !declared[messages.Get(i).FullName()] {
+				continue
+			} else if index--; index < 0 {
+				kind = messages.Get(i)
+			}
+		}
+		if kind == nil {
 			return nil, fmt.Errorf("it has no message at %v", path)
 		}
-		kind = messages.Get(index)
 		messages = kind.Messages()
 	}
 	if kind == nil {

@@ -105,11 +105,36 @@ func TestTypesThatJSONLacksKeepTheirMeaning(t *testing.T) {
 				message M { google.type.Money price = 1 [(confluent.field_meta) = { params: [{ key: "a", value: "b" }], tags: ["PII"] }]; }`),
 			"\x00\x0a\x07\x0a\x03EUR\x10\x05", `{"price":{"currency_code":"EUR","units":"5","nanos":0}}`,
 		},
+		{protobuf(`message L { map<string, string> tags = 1; message Charge { int64 charged = 1; } message Refund { int64 refunded = 1; } }`), "\x04\x00\x02\x08\x07", `{"refunded":7}`},
+		{protobuf(mapSpelledOut), "\x00\x12\x06\x0a\x01a\x12\x01b", `{"amount":0,"tags":{"a":"b"}}`},
+		{protobuf(mapSpelledOut), "\x04\x00\x02\x08\x07", `{"refunded":7}`},
 	} {
 		registry, fake := open(t)
 		fake.SeedSchema("odd", 1, 6, c.schema)
 		if got, err := registry.JSON(t.Context(), []byte("\x00\x00\x00\x00\x06"+c.payload)); err != nil || string(got) != c.want {
 			t.Errorf("%s gives %s (%v), want %s", c.schema.Schema, got, err, c.want)
+		}
+	}
+}
+
+// mapSpelledOut is as a registry prints the schema of a generated class.
+const mapSpelledOut = `package shop; import "confluent/meta.proto";
+	message Payment {
+		int64 amount = 1 [(confluent.field_meta) = { tags: ["PII"] }, json_name = "sum"];
+		repeated .shop.Payment.TagsEntry tags = 2;
+		optional string note = 3;
+		message TagsEntry { option map_entry = true; string key = 1; string value = 2; }
+		message Refund { int64 refunded = 1; }
+	}`
+
+func TestAMapsEntryThatIsNoneIsAnError(t *testing.T) {
+	for _, entry := range []string{``, `string key = 1;`, `double key = 1; string value = 2;`, `string key = 3; repeated string value = 4;`} {
+		registry, fake := open(t)
+		fake.SeedSchema("odd", 1, 6, sr.Schema{
+			Type: sr.TypeProtobuf, Schema: `syntax = "proto3"; message M { repeated TagsEntry tags = 1; message TagsEntry { option map_entry = true; ` + entry + ` } }`,
+		})
+		if got, err := registry.JSON(t.Context(), []byte("\x00\x00\x00\x00\x06\x00\x0a\x00")); err == nil {
+			t.Errorf("%q gives %s", entry, got)
 		}
 	}
 }
