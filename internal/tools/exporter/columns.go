@@ -71,7 +71,7 @@ func (t Type) parse(text string) (_ parquet.Value, ok bool) {
 		return parquet.Int64Value(n), err == nil
 	case Double:
 		f, err := strconv.ParseFloat(text, 64)
-		return parquet.DoubleValue(f), err == nil
+		return parquet.DoubleValue(f), err == nil && readsBack(f, text)
 	case Boolean:
 		return parquet.BooleanValue(text[0] == 't'), text[0] == 't' || text[0] == 'f'
 	}
@@ -80,6 +80,21 @@ func (t Type) parse(text string) (_ parquet.Value, ok bool) {
 	}
 	s, err := jsonlite.Unquote(text)
 	return textValue(s), err == nil
+}
+
+// readsBack reports whether a reader that prints the double nearest to a number gets that number.
+func readsBack(nearest float64, number string) bool {
+	const surelyKept = 15 // digits
+	if len(number) <= surelyKept && !strings.ContainsAny(number, "eE") {
+		return true
+	}
+	digits := func(number string) string {
+		if exponent := strings.IndexAny(number, "eE"); exponent >= 0 {
+			number = number[:exponent]
+		}
+		return strings.Trim(strings.Replace(number, ".", "", 1), "-0")
+	}
+	return digits(number) == digits(strconv.FormatFloat(nearest, 'e', -1, 64))
 }
 
 // textValue is UTF-8, without which readers refuse a whole file.
@@ -114,6 +129,9 @@ func fieldsOf(ctx context.Context, registry *schemas.Registry, value []byte) (fi
 // A sample has the narrowest type that takes all that was seen of each field.
 type sample map[string]Type
 
+// wideInt64 is Int64 in a sample that has a number which a double would round.
+const wideInt64 Type = "wide"
+
 func (s sample) add(fields map[string]string) {
 	for name, text := range fields {
 		if name == "" {
@@ -124,18 +142,29 @@ func (s sample) add(fields map[string]string) {
 			s[name] = now
 		case seen == Int64 && now == Double, seen == Double && now == Int64:
 			s[name] = Double
+		case seen == Int64 && now == wideInt64, seen == wideInt64 && now == Int64:
+			s[name] = wideInt64
 		default:
 			s[name] = String
 		}
 	}
 }
 
-// typeOf makes a string of an integer that is too large, since a double would round it.
+// typeOf makes a string of a number that no other type holds exactly.
 func typeOf(text string) Type {
-	for _, t := range []Type{Boolean, Int64, Double} {
-		if _, ok := t.parse(text); ok && (t != Double || strings.ContainsAny(text, ".eE")) {
-			return t
-		}
+	fits := func(t Type) bool {
+		_, ok := t.parse(text)
+		return ok
+	}
+	switch {
+	case fits(Boolean):
+		return Boolean
+	case fits(Int64) && fits(Double):
+		return Int64
+	case fits(Int64):
+		return wideInt64
+	case fits(Double) && strings.ContainsAny(text, ".eE"):
+		return Double
 	}
 	return String
 }
@@ -145,7 +174,11 @@ func (s sample) columns() (columns []Column, _ error) {
 		return nil, fmt.Errorf("there would be %d columns, and the most is %d; name those that you need", len(s), maxColumns)
 	}
 	for _, name := range slices.Sorted(maps.Keys(s)) {
-		columns = append(columns, Column{name, s[name]})
+		column := Column{name, s[name]}
+		if column.Type == wideInt64 {
+			column.Type = Int64
+		}
+		columns = append(columns, column)
 	}
 	return columns, nil
 }

@@ -84,3 +84,20 @@ func TestAFetchThatCompressesWellIsInflatedOnlyInPart(t *testing.T) {
 		t.Errorf("the events end at offset %d", want)
 	}
 }
+
+func TestNoNumberIsRounded(t *testing.T) {
+	for number, fits := range map[string]bool{
+		"10.25": true, "-0.0": true, "0.30000000000000004": true, "1250.000000000000000000": true, "-1.5E300": true, "0.000000000000000001": true,
+		"90071992547409.93": false, "1.000000000000000001": false, "9007199254740993": false, "1e-400": false, "1e400": false,
+	} {
+		if _, ok := Double.parse(number); ok != fits {
+			t.Errorf("a double takes %s: %v", number, ok)
+		}
+	}
+	s := sample{}
+	s.add(map[string]string{"amount": "10.25", "id": "9007199254740993", "total": "9007199254740993"})
+	s.add(map[string]string{"amount": "90071992547409.93", "id": "1", "total": "0.5"})
+	if columns, _ := s.columns(); FormatColumns(columns) != "amount:string,id:int64,total:string" {
+		t.Errorf("the columns are %v", columns)
+	}
+}
