@@ -157,18 +157,18 @@ func (f *exportFlags) config(ctx context.Context, topic string) (c exporter.Conf
 	if c.Client, err = f.clientOptions(); err != nil {
 		return c, err
 	}
-	if c.To, err = f.reachFolder(ctx); err != nil {
+	if c.To, c.Folder, err = f.reachFolder(ctx); err != nil {
 		return c, fmt.Errorf("--to: %w", err)
 	}
 	return c, nil
 }
 
 // reachFolder refuses a store that does not honour put-if-absent, and a cluster's own, where a topic's name could be that of its data.
-func (f *exportFlags) reachFolder(ctx context.Context) (store.Client, error) {
+func (f *exportFlags) reachFolder(ctx context.Context) (store.Client, exporter.Folder, error) {
 	if !strings.Contains(f.to.url, "://") {
 		dir, err := filepath.Abs(f.to.url)
 		if err != nil {
-			return nil, err
+			return nil, nil, err
 		}
 		f.to.url = (&url.URL{Scheme: "file", Path: dir}).String()
 	}
@@ -177,13 +177,14 @@ func (f *exportFlags) reachFolder(ctx context.Context) (store.Client, error) {
 		err = driver.Prove(ctx, bucket)
 	}
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	client := driver.NewDriver(bucket, driver.DriverOptions{Twins: store.TwinsLate})
 	if _, used, err := roster.ReadMark(ctx, store.Impatient(client)); err != nil {
-		return nil, err
+		return nil, nil, err
 	} else if used {
-		return nil, errors.New("a cluster keeps its data there; choose another bucket or prefix")
+		return nil, nil, errors.New("a cluster keeps its data there; choose another bucket or prefix")
 	}
-	return client, nil
+	folder, _ := bucket.(exporter.Folder)
+	return client, folder, nil
 }

@@ -32,9 +32,17 @@ type lake struct {
 	objects *driver.Memory
 	// stepBytes are drawn for each exporter unless they are set. The least that can be drawn hold two events.
 	stepBytes int
+	// folder is nil unless it stands for one.
+	folder exporter.Folder
+	// through takes the place of a plain client, if it is set.
+	through store.Client
 
 	mu       sync.Mutex
 	warnings []string
+}
+
+func (l *lake) client() store.Client {
+	return driver.NewDriver(l.c.Store.ForATool(l.objects), driver.DriverOptions{})
 }
 
 func (l *lake) export(ctx context.Context, every time.Duration) (exporter.Report, error) {
@@ -44,8 +52,8 @@ func (l *lake) export(ctx context.Context, every time.Duration) (exporter.Report
 	}
 	return exporter.Run(ctx, exporter.Config{
 		Topic: orders, Client: []kgo.Opt{kgo.SeedBrokers(seeds...), kgo.Dialer(l.c.ClientHost().Dial)},
-		To:    driver.NewDriver(l.c.Store.ForATool(l.objects), driver.DriverOptions{}),
-		Every: every, Workers: 2, StepBytes: cmp.Or(l.stepBytes, 500+rand.N(5000)), Show: func(exporter.Report) {},
+		To:    cmp.Or(l.through, l.client()),
+		Every: every, Folder: l.folder, Workers: 2, StepBytes: cmp.Or(l.stepBytes, 500+rand.N(5000)), Show: func(exporter.Report) {},
 		Warn: func(format string, args ...any) {
 			l.mu.Lock()
 			defer l.mu.Unlock()

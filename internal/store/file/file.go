@@ -329,5 +329,32 @@ func (b *bucket) Delete(ctx context.Context, keys []string) error {
 	return nil
 }
 
+// Rename gives an object another key in one step, which no other kind of bucket can. An object that has that key stays instead.
+// It is no error if another call has been first.
+func (b *bucket) Rename(ctx context.Context, from, to string) error {
+	if err := b.enter(ctx); err != nil {
+		return err
+	}
+	defer b.leave()
+	_, err := os.Lstat(b.path(to))
+	if err == nil {
+		err = os.Remove(b.path(from))
+	} else if errors.Is(err, fs.ErrNotExist) {
+		err = os.Rename(b.path(from), b.path(to))
+	}
+	for races := 0; errors.Is(err, fs.ErrNotExist) && races < maxMkdirRaces; races++ {
+		if _, missing := os.Lstat(b.path(from)); errors.Is(missing, fs.ErrNotExist) {
+			err = b.checkRoot()
+			break
+		}
+		_ = b.makeDir(path.Dir(to)) // renaming reports what matters
+		err = os.Rename(b.path(from), b.path(to))
+	}
+	if err != nil {
+		return err
+	}
+	return errors.Join(b.syncName(to), b.syncName(from))
+}
+
 // Time is this machine's clock, which is also the store's.
 func (b *bucket) Time() time.Time { return time.Now() }

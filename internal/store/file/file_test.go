@@ -50,3 +50,19 @@ func TestCallsToAMountThatHangsAreBounded(t *testing.T) {
 		t.Errorf("once the mount is back: %v", err)
 	}
 }
+
+func TestARenameHappensOnceAndReplacesNothing(t *testing.T) {
+	opened, err := Open(t.TempDir())
+	if err != nil {
+		t.Fatal(err)
+	}
+	b, ctx := opened.(*bucket), t.Context()
+	err = errors.Join(b.Put(ctx, "a/first", [][]byte{{1}}), b.Put(ctx, "a/second", [][]byte{{2}}), b.Rename(ctx, "a/first", "b/c"), b.Rename(ctx, "a/second", "b/c"))
+	if kept, _ := b.Get(ctx, "b/c", store.Range{}); err != nil || string(kept) != "\x01" {
+		t.Errorf("it has %v (%v)", kept, err)
+	}
+	err = errors.Join(b.Delete(ctx, []string{"b/c"}), b.Rename(ctx, "a/first", "b/c"), b.Rename(ctx, "a/second", "b/c"))
+	if left, _ := b.List(ctx, "", "", 10); err != nil || len(left) > 0 {
+		t.Errorf("it has %v (%v)", left, err)
+	}
+}

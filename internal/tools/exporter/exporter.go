@@ -28,6 +28,8 @@ type Config struct {
 	Topic  string
 	Client []kgo.Opt
 	To     store.Client
+	// Folder is what To leads to, if that is one.
+	Folder Folder
 	// Columns are taken from each value. With InferColumns the topic's first events decide them. An export keeps those that it began with.
 	Columns      []Column
 	InferColumns bool

@@ -110,16 +110,20 @@ func (l *ledger) noteGaps(ctx context.Context, p int32, s step, gaps []step) err
 	return err
 }
 
-// finish lets the step's files be moved or deleted without being written again.
+// finish says that all the step's files have appeared.
 func (l *ledger) finish(ctx context.Context, p int32, s step) error {
 	s.Nonce = ""
 	_, err := l.putRecord(ctx, l.stepKey(p, s, finishedSuffix), s)
 	return err
 }
 
+func (l *ledger) fileKey(p int32, s step, day int64) string {
+	return fmt.Sprintf("%s/day=%s/%s-%d-%019d.parquet", l.topic, time.UnixMilli(day*dayMillis).UTC().Format(time.DateOnly), l.manifest.TopicID, p, s.From)
+}
+
 func (l *ledger) putFile(ctx context.Context, p int32, s step, day int64, file []byte) error {
 	const magicBytes = len("PAR1") // all that is read back: any exporter's file will do
-	key := fmt.Sprintf("%s/day=%s/%s-%d-%019d.parquet", l.topic, time.UnixMilli(day*dayMillis).UTC().Format(time.DateOnly), l.manifest.TopicID, p, s.From)
+	key := l.fileKey(p, s, day)
 	put := store.Request{Op: store.Claim, Class: store.Pack, Key: key, Body: [][]byte{file[:magicBytes], file[magicBytes:]}, Range: store.Range{Length: int64(magicBytes)}}
 	return named("writing", key, store.Do(ctx, l.client, put).Err)
 }

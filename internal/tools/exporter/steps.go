@@ -2,6 +2,7 @@ package exporter
 
 import (
 	"context"
+	"errors"
 	"maps"
 	"math"
 	"slices"
@@ -75,15 +76,23 @@ func (e *exporter) write(ctx context.Context, p int32, claimed step, read readin
 		days[event.day()] = append(days[event.day()], event)
 	}
 	var fileBytes, undecodable, skipped int64
+	files := e.deliver(p, claimed)
 	for _, day := range slices.Sorted(maps.Keys(days)) {
 		file, failures, err := e.table.encode(ctx, days[day])
 		if err == nil {
-			err = e.ledger.putFile(ctx, p, claimed, day, file)
+			err = files.add(ctx, day, file)
 		}
-		if err != nil {
+		if errors.Is(err, errFinished) {
+			clear(days)
+			read.events, read.bytes, fileBytes, undecodable = nil, 0, 0, 0 // they are the other exporter's to count
+			break
+		} else if err != nil {
 			return err
 		}
 		fileBytes, undecodable = fileBytes+int64(len(file)), undecodable+failures
+	}
+	if err := files.complete(ctx); err != nil {
+		return err
 	}
 	for _, gap := range read.deleted {
 		skipped += gap.Until - gap.From
