@@ -96,6 +96,7 @@ func TestClientCommands(t *testing.T) {
 		"lag is of retained events past commits":  lagIsOfRetainedEventsPastCommits,
 		"consume finds one payment":               consumeFinds,
 		"consume decodes with a registry":         consumeDecodes,
+		"consume keeps any timestamp":             consumeKeepsTimestamps,
 		"export refuses bad input":                exportRefusesBadInput,
 		"trim deletes only what was asked":        trimDeletesAPrefix,
 		"a deleted topic comes back":              topicComesBack,

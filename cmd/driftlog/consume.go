@@ -102,6 +102,7 @@ type consumer struct {
 	out     *bufio.Writer
 	encode  func(*kgo.Record) []byte
 	printed int
+	stamps  stamps
 	// ends are where --exit stops, for the partitions that have not got there.
 	ends map[topicPartition]int64
 	// late counts the latest events in a row that are long after --until.
@@ -317,8 +318,10 @@ func (c *consumer) poll(ctx context.Context, client *kgo.Client) error {
 	for r := range fetches.RecordsAll() {
 		at := topicPartition{r.Topic, r.Partition}
 		end := c.ends[at]
-		r.Timestamp = unwrapped(r.Timestamp)
 		if c.advanced.Store(true); c.finished() {
+			break
+		}
+		if undecided = c.restamp(ctx, r); undecided != nil {
 			break
 		}
 		if r.Offset+1 >= end {

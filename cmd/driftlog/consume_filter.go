@@ -79,16 +79,6 @@ func (f *filter) passes(r *kgo.Record) bool {
 	return (f.key == "" || string(r.Key) == f.key) && (f.until.IsZero() || r.Timestamp.Before(f.until.Time))
 }
 
-// unwrapped mends a timestamp after the year 2262, as when microseconds were sent for milliseconds. The client multiplies it by a million,
-// which overflows. A million is 64 times an odd number, so the low 58 bits can be had back with that number's inverse.
-func unwrapped(t time.Time) time.Time {
-	const inverseOf15625 = 0x790fb65668c26139
-	if nanos := t.UnixNano(); nanos%1e6 != 0 {
-		return time.UnixMilli(int64(uint64(nanos) * inverseOf15625 >> 6))
-	}
-	return t
-}
-
 // choosePartitions says which it has chosen for a key, since the key may be in others too.
 func (c *consumer) choosePartitions(ctx context.Context) error {
 	for _, topic := range c.topics {

@@ -8,13 +8,15 @@ import (
 	"testing"
 	"time"
 
+	"github.com/twmb/franz-go/pkg/kadm"
 	"github.com/twmb/franz-go/pkg/kgo"
+	"github.com/twmb/franz-go/pkg/kmsg"
 	"github.com/twmb/franz-go/pkg/sr"
 	"github.com/twmb/franz-go/pkg/sr/srfake"
 
+	"driftlog/internal/batch"
 	"driftlog/internal/keyed"
 	"driftlog/internal/tools/cli"
-	"driftlog/test/known"
 )
 
 // send appends to the first partition.
@@ -67,20 +69,29 @@ func consumeFinds(s shell) {
 	s.prints("consume times --until "+until.Format(time.RFC3339), "early late")
 }
 
-func TestATimestampInMicrosecondsIsNotTakenForOneLongAgo(t *testing.T) {
-	for _, millis := range []int64{-1, 0, 1_800_000_000_123, 1_800_000_000_123_456, 1<<57 + 1} {
-		if got := unwrapped(time.Unix(0, millis*1e6)).UnixMilli(); got != millis {
-			t.Errorf("%d becomes %d", millis, got)
+func consumeKeepsTimestamps(s shell) {
+	s.run("topic create stamps")
+	client, err := kgo.NewClient(kgo.SeedBrokers(strings.Split(s.brokers, ",")...))
+	if err != nil {
+		s.t.Fatal(err)
+	}
+	defer client.Close()
+	s.send("stamps", &kgo.Record{Timestamp: time.UnixMilli(7)})
+	topics, err := kadm.NewClient(client).ListTopics(s.t.Context(), "stamps")
+	if err != nil {
+		s.t.Fatal(err)
+	}
+	for _, millis := range []int64{1_800_000_000_123_456, 1<<57 + 1, 1_801_353_600_000_000_001} { // which the client cannot send
+		req := kmsg.NewPtrProduceRequest()
+		req.Acks, req.Topics = -1, []kmsg.ProduceRequestTopic{{
+			Topic: "stamps", TopicID: topics["stamps"].ID, Partitions: []kmsg.ProduceRequestTopicPartition{{Records: batch.OfOne(nil, nil, millis)}},
+		}}
+		if resp, err := req.RequestWith(s.t.Context(), client.Broker(int(topics["stamps"].Partitions[0].Leader))); err != nil || resp.Topics[0].Partitions[0].ErrorCode != 0 {
+			s.t.Fatal(resp, err)
 		}
 	}
-}
-
-func TestConsumeKeepsATimestampInNanoseconds(t *testing.T) {
-	known.Expect(t, "consume-nanosecond-stamps")
-	sent := time.Date(2027, 1, 31, 0, 0, 0, 1, time.UTC).UnixNano()
-	if got := unwrapped(time.Unix(0, sent*1e6)).UnixMilli(); got != sent {
-		known.Shows(t, "consume-nanosecond-stamps", "%d becomes %d", sent, got)
-	}
+	s.prints(`consume stamps -e -f %d\n`, "7 1800000000123456 144115188075855873 1801353600000000001")
+	s.prints(`consume stamps --until 2027-01-01 -f %d\n`, "7")
 }
 
 func TestProducesVariablesDoNotFilterConsume(t *testing.T) {
