@@ -14,6 +14,9 @@ The hand-over, the wait for group members and the time for which such producers'
 | Shorten the hand-over's 1.2 s. | Classic franz-go members need most of that to drop the node from their lists. |
 | Exit after 1.5 s whatever is left. | The node would stop passing batches on 0.2 s sooner, and reorder more of them. |
 
+**The first fix knew too few of them.** It asked the drain, which follows only Java, kafka-python and librdkafka. An independent test of the fix had aiokafka's batch dropped at 1.5 s, and stored twice, on a store that took 1.59 s.
+The node now asks every connection, and the links on which other nodes pass batches on.
+
 **The cost.** On a slow store, a request that would have been answered between 1.5 and 1.7 s is now repeated elsewhere. The same goes for the node's last audit records and the deletion of its heartbeat, which are then left undone.
 
-**The test** is `TestAStoppingNodeWaitsForASlowStoreForASecondAndAHalf`.
+**The tests** are `TestAStoppingNodeWaitsForASlowStoreForASecondAndAHalf`, `TestAStoppingNodeWaitsLongerForABatchWithoutIdempotence` and `TestAnOwnerKnowsWhetherItOwesAnAnswerToABatchWithoutIdempotence`.

@@ -74,3 +74,20 @@ func TestAStoppingNodeWaitsForASlowStoreForASecondAndAHalf(t *testing.T) {
 		})
 	}
 }
+
+// Its client would send it again, and it would be stored twice.
+func TestAStoppingNodeWaitsLongerForABatchWithoutIdempotence(t *testing.T) {
+	virtual.Run(t, func(t *testing.T, c *virtual.Cluster) {
+		c.Start(3, shapes["three-lanes"])
+		c.CreateTopic(orders, spread)
+		keepAppending(t, c, spread, kgo.DisableIdempotentWrite())
+		time.Sleep(3 * time.Second)
+		owner := c.Owner(orders, 0)
+		c.Store.Fault(func(_ virtual.Request, fate *virtual.Fate) { fate.Latency = time.Minute })
+		time.Sleep(200 * time.Millisecond)
+		began := time.Now()
+		if owner.Stop(); time.Since(began) < 1650*time.Millisecond || time.Since(began) > 1710*time.Millisecond {
+			t.Errorf("it exited after %v", time.Since(began))
+		}
+	})
+}

@@ -48,6 +48,11 @@ func (s *Server) AwaitProducers(ctx context.Context) {
 	}
 }
 
+// OwesPlainAnswers reports whether any client's batch without idempotence is unanswered.
+func (s *Server) OwesPlainAnswers() bool {
+	return slices.ContainsFunc(s.conns(), func(c *conn) bool { return c.client.AwaitsPlainAnswer() })
+}
+
 // RefusedEarly counts the batches that a stop has kept from the lanes.
 func (s *Server) RefusedEarly() int64 { return s.drain.Refused() }
 

@@ -34,6 +34,9 @@ type pipeline struct {
 	fenced atomic.Bool
 }
 
+// AwaitsPlainAnswer reports whether a request without idempotence is unanswered on the connection.
+func (c *Conn) AwaitsPlainAnswer() bool { return c.pipeline.unanswered.Load() > 0 }
+
 // maxReprieves keeps a client that always has another request waiting from being refused for ever.
 const maxReprieves = 16
 

@@ -37,6 +37,8 @@ type Intake struct {
 	lanes Lanes
 	now   func() time.Time
 	began time.Time
+	// plain counts the batches without idempotence that are with the lanes.
+	plain atomic.Int32
 
 	mu      sync.Mutex
 	callers map[format.NodeID]*caller
@@ -145,6 +147,9 @@ func (i *Inlet) Take(f *Frame) error {
 	for n := range f.requests {
 		r := &f.requests[n]
 		if r.Err == nil {
+			if r.plain = !r.Batch.Idempotent(); r.plain {
+				i.intake.plain.Add(1)
+			}
 			c.run = append(c.run, &r.Append)
 		} else {
 			r.Done()
@@ -207,11 +212,15 @@ type request struct {
 	lane.Append
 	ticket ticket
 	lane   format.LaneID
+	plain  bool
 	frame  *Frame
 }
 
 func (r *request) Done() {
 	r.frame.inlet.answer(r.ticket, outcomeOf(&r.Append))
+	if r.plain {
+		r.frame.inlet.intake.plain.Add(-1)
+	}
 	r.frame.Release()
 }
 

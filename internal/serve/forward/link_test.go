@@ -38,3 +38,15 @@ func TestAFarOwnerIsLinkedToInTheEnd(t *testing.T) {
 		}
 	}
 }
+
+func TestAnOwnerKnowsWhetherItOwesAnAnswerToABatchWithoutIdempotence(t *testing.T) {
+	r := newRig(t, routes{owner: alice})
+	server := &Server{intake: r.owners[alice].intake}
+	r.append(plain, idempotent)
+	if !server.OwesPlainAnswers() {
+		t.Error("it owes none while its lane has one")
+	}
+	if r.answer(alice, nil); server.OwesPlainAnswers() {
+		t.Error("it owes one for an idempotent batch")
+	}
+}

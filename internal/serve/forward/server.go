@@ -26,6 +26,9 @@ func NewServer(lanes Lanes, memory *admission.Account) *Server {
 // HangUpOn is [Intake.HangUpOn].
 func (s *Server) HangUpOn(producerID int64) { s.intake.HangUpOn(producerID) }
 
+// OwesPlainAnswers reports whether a batch without idempotence that another node has passed on awaits its outcome.
+func (s *Server) OwesPlainAnswers() bool { return s.intake.plain.Load() > 0 }
+
 // Drain is for a node that has handed over its lanes. It waits until its callers have all their answers, and hang up.
 func (s *Server) Drain(ctx context.Context) {
 	for !s.intake.Drained() {
