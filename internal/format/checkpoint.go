@@ -33,6 +33,7 @@ type Checkpoint struct {
 	Version      Version
 	Needs        Needs
 	Trash        Trash
+	ClockMarks   ClockMarks
 }
 
 // CheckpointParts names the parts of one checkpoint.
@@ -178,6 +179,7 @@ func (c *Checkpoint) tagged() []tagged {
 		taggedPartitionsOpenGaps(27, c.Partitions),
 		taggedNeeds(29, &c.Needs),
 		taggedKeptRoots(30, c.History.Roots),
+		taggedClockMarks(61, &c.ClockMarks),
 	}
 }
 

@@ -71,7 +71,7 @@ func (p *PartitionState) SettleGap() {
 
 // DropHints leaves what an earlier build would have stored. It does not change the partitions' states, which may be shared.
 func (c *Checkpoint) DropHints() {
-	c.Needs, c.Partitions = nil, slices.Clone(c.Partitions)
+	c.Needs, c.ClockMarks, c.Partitions = nil, nil, slices.Clone(c.Partitions)
 	for i, p := range c.Partitions {
 		if p.Parts.hasHints() || p.Parts.OpenGap != nil {
 			plain := *p

@@ -44,9 +44,12 @@ type pace struct {
 	narrow int
 }
 
+// FirstClock is where a new owner takes up the lane's clock: at a second of its own, so that none has segments from both sides of an outage.
+func FirstClock(clockMillis int64) int64 { return (clockMillis/1000 + 1) * 1000 }
+
 func newPace(limits *Limits, clockMillis int64, now time.Duration) pace {
 	return pace{
-		limits: limits, clockMillis: clockMillis,
+		limits: limits, clockMillis: FirstClock(clockMillis),
 		lastPut: now - PulseInterval, nextFlush: now, probingSince: Never, lastProbe: now - limits.FlushInterval,
 	}
 }

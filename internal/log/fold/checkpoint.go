@@ -51,7 +51,7 @@ func (s *State) checkpoint() *format.Checkpoint {
 	c := &format.Checkpoint{
 		Lane: s.Lane, Next: s.Next, Owner: s.Owner, Nonce: s.Nonce, ClockMillis: s.ClockMillis, CatalogSlots: s.CatalogSlots, Version: s.Version, Trash: s.Trash,
 		History: s.history.Save(), SetAside: s.setAside, SweptTo: s.sweptTo, Moves: s.moves, Departures: s.Departures(), Needs: s.Needs,
-		Partitions: s.Share(),
+		Partitions: s.Share(), ClockMarks: s.ClockMarks,
 	}
 	for _, shard := range s.Shards() {
 		c.Shards = append(c.Shards, format.ShardState{Shard: shard, Records: s.Records(shard)})
@@ -59,7 +59,7 @@ func (s *State) checkpoint() *format.Checkpoint {
 	return c
 }
 
-// SameAs compares all but the producers, which a checkpoint copies at later moments, and the needs and gaps, which an earlier build leaves out.
+// SameAs compares all but the producers, which a checkpoint copies at later moments, and the hints, which an earlier build leaves out.
 func (s *State) SameAs(other *State) bool {
 	ours, theirs := s.checkpoint(), other.checkpoint()
 	ours.DropHints()
@@ -96,7 +96,7 @@ func FromRoot(root *format.Checkpoint) *State { return restore(root) }
 func restore(c *format.Checkpoint) *State {
 	s := NewState(c.Lane)
 	s.Next, s.Owner, s.Nonce, s.ClockMillis, s.CatalogSlots, s.Version = c.Next, c.Owner, c.Nonce, c.ClockMillis, c.CatalogSlots, c.Version
-	s.Needs, s.Trash = c.Needs, c.Trash
+	s.Needs, s.Trash, s.ClockMarks = c.Needs, c.Trash, c.ClockMarks
 	s.partitions = make(map[format.Partition]*Partition, len(c.Partitions))
 	for _, p := range c.Partitions {
 		s.partitions[p.Partition] = &Partition{PartitionState: p}

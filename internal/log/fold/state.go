@@ -22,6 +22,8 @@ type State struct {
 	// Version is the write version as of those slots. Only what every node of this build reads may be written ahead of it.
 	Version format.Version
 	Needs   format.Needs
+	// ClockMarks date the producers' entries.
+	ClockMarks format.ClockMarks
 	// Trash is as of those slots too. So any owner or replica of a lane that is past a deletion knows of it, whatever its node's catalog says.
 	Trash format.Trash
 
@@ -148,7 +150,7 @@ func (s *State) LeaderEpochOf(p *Partition) int32 { return int32(s.Next.Epoch) +
 func (s *State) Apply(segment *format.Segment) error { return s.Advance(segment, s.apply) }
 
 func (s *State) apply(segment *format.Segment) error {
-	s.Needs = s.Needs.After(segment)
+	s.Needs, s.ClockMarks = s.Needs.After(segment), s.ClockMarks.After(segment)
 	for _, recalled := range segment.Recalled {
 		if p := s.partitions[recalled.Partition]; p != nil {
 			s.changeProducers(p, func() { p.Producers.Restore(recalled.Producer) })

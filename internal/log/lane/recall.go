@@ -45,7 +45,7 @@ func (o *Owner) recall(c *cursor, a *Append, spill format.SpillRef, before int64
 	r.Finding, r.Offset = c.findingOf(r.Batch)
 	r.RetriesLate, r.OpensPart = a.RetriesLate || a.NoNewStart, a.TransactionalID != "" && o.parts.open[a.producer()] == nil
 	if a.mayBeResent() {
-		r.Comparison = producers.Compare(a.Batch)
+		r.Comparison = producers.Compare(a.Batch, producers.LaneClock{Now: o.Clock(o.now), Marks: o.state.ClockMarks, AdoptedAt: c.committed.AdoptedAt})
 	}
 	o.recalling[a.producer()] = &recalling{Recall: r, waiting: []*Append{a}, askedAt: o.now}
 	o.recalls = append(o.recalls, r)

@@ -1,8 +1,6 @@
 package lane
 
 import (
-	"time"
-
 	"driftlog/internal/batch"
 	"driftlog/internal/format"
 	"driftlog/internal/log/producers"
@@ -27,7 +25,6 @@ func (o *Owner) beginsAfresh(c *cursor, a *Append, last *format.Producer, spill 
 	case r == nil || r.Batch != producers.NameOf(a.Batch, a.Digest) || !r.Compares() || r.Entry.Offset != last.Offset || !r.Comparison.Made && r.Err == nil:
 		r = o.recall(c, a, spill, c.end)
 		r.Entry = new(*last)
-		r.Comparison.Idle = max(0, o.Clock(o.now)-time.Duration(last.SeenSeconds+1)*time.Second)
 	case r.Err != nil:
 		o.Answer(a.doubtful(ErrUnrecalled))
 	case r.Comparison.Resent: // which a zombie may say too

@@ -30,15 +30,22 @@ const (
 	maxSampled = 1 << 10
 )
 
+// A LaneClock is what it takes to date a partition's entries.
+type LaneClock struct {
+	Now   time.Duration
+	Marks format.ClockMarks
+	// AdoptedAt is the partition's. An entry from before that offset was stored by another lane, with another clock.
+	AdoptedAt int64
+}
+
 // A Comparison asks whether the first batch of an epoch begins with an event that an earlier epoch has stored.
 type Comparison struct {
-	// Idle is for how long the producer has stored nothing, by the lane's clock. It is not for one that has been spilled.
-	Idle time.Duration
 	// Made says that [Recall.Entry]'s batches have been compared, and Resent that the event is or may be among them.
 	Made, Resent bool
 	// Repeats says that the producer has made two identical events, timestamps and all: in this batch, or in its last epoch.
 	Repeats bool
 
+	clock    LaneClock
 	unopened batch.Batch
 	first    batch.Fingerprint
 	// opaque says that this node cannot read the batch's events, so first has only the time.
@@ -46,7 +53,9 @@ type Comparison struct {
 }
 
 // Compare copies the batch, whose memory goes back to its connection if the lane ends.
-func Compare(b batch.Batch) *Comparison { return &Comparison{unopened: slices.Clone(b)} }
+func Compare(b batch.Batch, clock LaneClock) *Comparison {
+	return &Comparison{clock: clock, unopened: slices.Clone(b)}
+}
 
 // Open keeps only what is to be compared. It may wait for its turn to decompress.
 func (c *Comparison) Open() {
@@ -183,12 +192,9 @@ func (c *comparing) look(data []byte) {
 // seemsAmongUnread is for the producer's batches that have been deleted or cleaned. The entry's digests know a batch
 // that is sent again whole. One that was cut anew is known only by having been made just before the last of them was stored.
 func (c *comparing) seemsAmongUnread() bool {
-	stored := c.log.Now.Add(-c.Comparison.Idle)
-	if c.Spill.Producers > 0 {
-		stored = time.UnixMilli(c.Spill.Stamp)
-	}
-	waited := stored.Sub(time.UnixMilli(c.Comparison.first.Created))
-	if c.log.Now.Sub(stored) > resentWithin || waited < -clockSlack {
+	from, to := c.lastStored()
+	created := time.UnixMilli(c.Comparison.first.Created)
+	if c.log.Now.Sub(to) > resentWithin || created.Sub(to) > clockSlack {
 		return false
 	}
 	unread := c.Entry.Overflowed && c.later
@@ -200,7 +206,26 @@ func (c *comparing) seemsAmongUnread() bool {
 			return true
 		}
 	}
-	return unread && waited < storedWithin
+	return unread && created.After(from.Add(-storedWithin))
+}
+
+// lastStored bounds the store's time of the entry's last batch.
+func (c *comparing) lastStored() (from, to time.Time) {
+	clock, seen := c.Comparison.clock, c.Entry.SeenSeconds
+	moved := c.Entry.Offset < clock.AdoptedAt
+	switch {
+	case c.Spill.Producers > 0 && (moved || seen == 0 || len(clock.Marks) == 0): // an entry that was made anew from the log has no date
+		return time.UnixMilli(c.Spill.Stamp), time.UnixMilli(c.Spill.Stamp)
+	case len(clock.Marks) > 0:
+		from, to = clock.Marks.Dates(seen)
+	default:
+		to = c.log.Now.Add(-max(0, clock.Now-time.Duration(seen+1)*time.Second))
+		from = to
+	}
+	if moved { // it has the date of its adoption
+		from = to.Add(-resentWithin)
+	}
+	return from, to
 }
 
 // showAt reads the chunk or run that holds an offset, unless all of that is older than a time.
