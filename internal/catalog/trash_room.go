@@ -6,6 +6,7 @@ import (
 	"errors"
 	"slices"
 	"sort"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 )
@@ -32,12 +33,12 @@ func (c *Catalog) makeRoom(ctx context.Context, plan Plan, refusal error) error 
 	return c.PurgeEach(ctx, purgesForRoom(trash[:count]))
 }
 
-// Shed plans the fewest purges that bring [Snapshot.Bytes] within a node's share, or none if the whole trash is not enough.
-func (s *Snapshot) Shed(share int) []Plan {
+// Shed plans the fewest purges that bring [Snapshot.Bytes] within a node's share, of topics that were deleted since a time. It plans none if all of those are not enough.
+func (s *Snapshot) Shed(share int, since time.Time) []Plan {
 	if s.Bytes() <= share || s.inUse().bytes > share {
 		return nil
 	}
-	trash := s.expendable()
+	trash := slices.DeleteFunc(s.expendable(), func(t *Topic) bool { return t.Stay.FromMillis < since.UnixMilli() })
 	count := sort.Search(len(trash)+1, func(n int) bool { return s.without(trash[:n]).Bytes() <= share })
 	if count > len(trash) {
 		return nil

@@ -12,3 +12,12 @@
 
 **The cost.** Starting a node with far too little memory, in a cluster whose catalog is mostly trash, ends some deleted topics early. For the smallest node that takes a catalog of over 40 MiB.
 A node that is too small even to start is not seen, and its error says to purge.
+
+## That cost was lost data
+
+**Found by** an independent test of the operator's tools. A node with 128 MiB was started beside one with 1 GiB, and within seconds a topic that had been deleted a minute before was gone for good, with thousands of scratch topics. Nobody had asked for room.
+
+**The fix.** Only topics that were deleted since that node was first seen are purged for it, and none unless those are enough. Deleting topics still brings back a node that the catalog has outgrown.
+The test above now also restores a topic that was deleted before its small node came.
+
+**The cost.** A small node that is started, or restarted, beside such a trash yields until `driftlog topic purge` or the end of the stays makes room.

@@ -135,6 +135,10 @@ func TestASmallNodeLeavesWhenTheCatalogOutgrowsItAndComesBackWhenThatFits(t *tes
 	virtual.Run(t, func(t *testing.T, c *virtual.Cluster) {
 		large := c.Start(1)[0]
 		c.CreateTopic(orders, 1)
+		ops := operator{t, c.Client()}
+		earlier := ops.deleteOrders()
+		time.Sleep(5 * time.Second)
+		c.CreateTopic(orders, 1)
 		small := c.Start(1, leastMemory)[0]
 		names := createLongNamed(t, c, large, topicsInAShare*9/4)
 		c.Await("the small node yields", func() bool { return !small.Ready() })
@@ -145,6 +149,7 @@ func TestASmallNodeLeavesWhenTheCatalogOutgrowsItAndComesBackWhenThatFits(t *tes
 		if time.Sleep(30 * time.Second); !small.Ready() {
 			t.Fatal("it is not ready 30 s after the topics were deleted")
 		}
+		ops.restore(earlier, "earlier") // it was in the trash before that node came, and so is not purged for it
 	})
 }
 

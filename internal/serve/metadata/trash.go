@@ -25,11 +25,7 @@ const nameLife = policyLife + timing.Patience
 
 // DeleteTopic goes by the later of two clocks, and EmptyTrash by the earlier, so one that is wrong shortens no stay.
 func (a *Admin) DeleteTopic(ctx context.Context, id format.TopicID) error {
-	now := time.Now()
-	if latest := a.Clock.Latest(); latest.After(now) {
-		now = latest
-	}
-	return a.change(ctx, catalog.Trash(id, now), false)
+	return a.change(ctx, catalog.Trash(id, a.latest()), false)
 }
 
 func (a *Admin) RestoreTopic(ctx context.Context, id format.TopicID, name string) error {
@@ -91,15 +87,17 @@ func (a *Admin) ListTrash(wanted func(name string) bool) ([]format.TrashedTopic,
 
 // EmptyTrash purges topics as their stays end, or as a node needs their room. Any node safely could, and it falls to the owner of one shard.
 func (a *Admin) EmptyTrash(ctx context.Context) {
-	for sleep.For(ctx, timing.Poll) {
+	var met map[format.NodeID]time.Time
+	for looked := a.latest(); sleep.For(ctx, timing.Poll); {
 		view := a.Cluster.View()
+		met, looked = meet(view.Nodes, met, looked), a.latest()
 		if owner := view.ShardOwner(0); owner == nil || owner.ID != view.Self.ID {
 			continue
 		}
 		s := a.Catalog.Snapshot()
 		purges := s.Expire(a.earliest())
 		if len(purges) == 0 {
-			purges = shedForYielders(s, view.Nodes)
+			purges = shedForYielders(s, view.Nodes, met)
 		}
 		if err := a.Catalog.PurgeEach(ctx, purges); err != nil && ctx.Err() == nil {
 			a.Logger.Warn("cannot purge deleted topics", "err", err)
@@ -107,15 +105,25 @@ func (a *Admin) EmptyTrash(ctx context.Context) {
 	}
 }
 
+// meet returns when each of the nodes came, at the earliest. One that is not known has come since the last look.
+func meet(nodes []*format.Statement, known map[format.NodeID]time.Time, lastLook time.Time) map[format.NodeID]time.Time {
+	met := make(map[format.NodeID]time.Time, len(nodes))
+	for _, node := range nodes {
+		met[node.ID] = cmp.Or(known[node.ID], lastLook)
+	}
+	return met
+}
+
 // shedForYielders brings back a node that the catalog has outgrown, once enough topics have been deleted for the rest to fit it.
-func shedForYielders(s *catalog.Snapshot, nodes []*format.Statement) []catalog.Plan {
+// It spares those that were in the trash before that node came, or else starting one with too little memory would destroy them.
+func shedForYielders(s *catalog.Snapshot, nodes []*format.Statement, met map[format.NodeID]time.Time) []catalog.Plan {
 	for _, node := range nodes {
 		if node.Condition != format.Yielding || node.RoomBytes == 0 {
 			continue
 		}
 		// With less than this it would not have left for the catalog's sake.
 		if share := int(admission.CatalogBeside(node.RoomBytes)); s.Bytes() > cluster.Overfill*share {
-			if purges := s.Shed(share - share/100); len(purges) > 0 { // the share is rounded
+			if purges := s.Shed(share-share/100, met[node.ID]); len(purges) > 0 { // the share is rounded
 				return purges
 			}
 		}
@@ -127,6 +135,13 @@ func shedForYielders(s *catalog.Snapshot, nodes []*format.Statement) []catalog.P
 func (a *Admin) earliest() time.Time {
 	if now, earliest := time.Now(), a.Clock.Earliest(); earliest.Before(now) {
 		return earliest
+	}
+	return time.Now()
+}
+
+func (a *Admin) latest() time.Time {
+	if latest := a.Clock.Latest(); latest.After(time.Now()) {
+		return latest
 	}
 	return time.Now()
 }
