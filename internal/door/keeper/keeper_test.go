@@ -448,6 +448,15 @@ func TestAnotherClusterGetsNoClientsHoweverLongOursIsSilent(t *testing.T) {
 	w.leads(0, "n0")
 }
 
+func TestClientsAreCutFromAnAddressThatHasPassedToAnotherCluster(t *testing.T) {
+	w := newWorld(t, 1)
+	w.connectMany(4)
+	w.nodes[0].id, w.nodes[0].view = "m0", &protocol.View{Cluster: "two"}
+	w.run(500 * ms)
+	w.wantCuts("m0 replaced")
+	w.leads(0, "")
+}
+
 func TestDisplacedClientsAreMovedBackAFewAtATime(t *testing.T) {
 	w := newWorld(t, 2)
 	w.setCrew(1, 0)
