@@ -36,6 +36,24 @@ func TestANodeThatLostItsLaneInASilenceHasNoneUntilItsProbePasses(t *testing.T) 
 	n.wantEvenlyOwned()
 }
 
+// No node's link may be able to put so much in a probe's time.
+func TestANodeOwesNoLargerProbeForALargeSegment(t *testing.T) {
+	n := busyNetwork(t, 3, 0, 1, 2)
+	sick := n.owner(0)
+	sick.waitingBytes = 8 << 20
+	n.cutWhileAppending(2*time.Second, sick)
+	for range time.Second / TickInterval {
+		n.run(TickInterval)
+		if probe := sick.fitness.Verdict().Probe; probe.Bytes > 0 {
+			if n.wantCondition(sick, format.Stuck); probe.Bytes > 64<<10 {
+				t.Errorf("it owes a probe of %d bytes", probe.Bytes)
+			}
+			return
+		}
+	}
+	t.Error("it owes no probe")
+}
+
 func TestRepeatedCutsFromTheStoreCostANodeOneProbeEachAndNoWait(t *testing.T) {
 	n := busyNetwork(t, 3, 0, 1, 2)
 	node := n.owner(0)

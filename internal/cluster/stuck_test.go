@@ -22,6 +22,8 @@ const (
 type ailments struct {
 	// noSegments and noProbes never land, and noReads keeps it from following or taking a lane.
 	noSegments, noProbes, noReads bool
+	// waitingBytes is the size of the segments that do not land.
+	waitingBytes int64
 	// checkpoints is how those of each of its lanes are going, if not well.
 	checkpoints *lane.Checkpoints
 	stuckSince  map[format.LaneID]time.Duration
@@ -54,7 +56,7 @@ func (n *network) work(node *testNode) {
 			if earlier, stuck := node.stuckSince[id]; stuck {
 				since[id] = earlier
 			}
-			signs.Undecided = n.now - since[id]
+			signs.Undecided, signs.Bytes = n.now-since[id], node.waitingBytes
 		}
 		node.local.Owned, node.local.Clients.Served = append(node.local.Owned, signs), node.local.Clients.Served || n.busy[id] && !node.cut
 	}

@@ -19,6 +19,9 @@ A node that loses a lane with a segment waiting, in a silence that its neighbour
 The first version was left unmerged for a round, because it also changed every ordinary cut from the store that costs a busy lane: the node was back 0.30 to 0.75 s later (four cuts, one seed).
 Now a node owes nothing if its reads have been silent for 3 s too. That is a plain cut, and it ends as it did before.
 
+The probe was first as large as the segment that had waited. An independent test of the fix found a node stuck for good after a cut, since one event of 7.5 MB had waited and no node's link could put that in a second.
+It is now always the smallest, of 64 KiB. Only a node whose heartbeats fail too owes one, so that is enough.
+
 **The cost.** After a cut of under about 4 s, or a time in which only its writes failed, such a node is back one probe later.
 
 **What is left.** The node can still flap if no segment was waiting when it lost its lane, or if all its reads failed for a while too.

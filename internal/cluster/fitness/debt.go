@@ -12,8 +12,9 @@ import (
 // A cut that has lasted shows itself by stopping the reads too, and leaves no debt.
 
 // A debt is a probe that a node must pass before it is ready. The zero debt is none.
+// It is the smallest probe, which is larger than a heartbeat. One of a segment's size might be more than any node could pass.
 type debt struct {
-	bytes int64
+	owed  bool
 	since time.Duration
 	// due says that the silence has ended.
 	due bool
@@ -26,14 +27,11 @@ func (j *Judge) observeDebt(earlier Work) {
 	case j.spell != spell{}, j.work.Store.ReadSilence > j.length(store.GiveUp): // a spell takes a probe too
 		*d = debt{}
 	case j.storeless && j.farness.watching && j.silent() && earlier.Undecided > j.length(store.Silent)/2 && j.work.Undecided == 0:
-		*d = debt{bytes: segmentProof(earlier), since: j.now}
-	case d.bytes == 0:
-	case !p.running && p.shown > 0 && p.shownAt >= d.since && p.Bytes >= d.bytes:
+		*d = debt{owed: true, since: j.now}
+	case !d.owed:
+	case !p.running && p.shown > 0 && p.shownAt >= d.since && p.Bytes >= minProbeBytes:
 		*d = debt{}
 	case !j.silent():
 		d.due = true
 	}
 }
-
-// segmentProof is the size of a probe that stands for the segments which wait.
-func segmentProof(work Work) int64 { return min(max(work.UndecidedBytes, minProbeBytes), partBytes) }

@@ -186,7 +186,7 @@ func (j *Judge) Tick(now time.Duration, work Work, company Company) {
 
 	switch s := j.spell; {
 	case s.condition != format.Stuck && j.condition() == format.Ready && j.stuck():
-		j.beginSpell(format.Stuck, leastStuck, segmentProof(work))
+		j.beginSpell(format.Stuck, leastStuck, min(max(work.UndecidedBytes, minProbeBytes), partBytes))
 	case s == spell{} && work.Refused && len(company.Neighbours) > 0 && company.Slow+company.Stuck < j.quota():
 		j.beginSpell(format.Stuck, leastStuck, minProbeBytes)
 		j.spell.refused = true

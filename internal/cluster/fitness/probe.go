@@ -128,9 +128,7 @@ func (j *Judge) neededProbe() (probe Probe) {
 		return Probe{s.proof, s.condition == format.Slow, starved}
 	case s != spell{}:
 		return Probe{}
-	case j.debt.due:
-		return Probe{Bytes: j.debt.bytes}
-	case j.readsHang():
+	case j.debt.due, j.readsHang():
 		return Probe{Bytes: minProbeBytes}
 	case j.doubtsPuts():
 		probe.Bytes = max(probe.Bytes, minProbeBytes)
