@@ -232,8 +232,10 @@ FIRST_DRIFTLOG := $(CURDIR)/.cache/driftlog-e8c7b86ea78796fe534c4d537766fc15de41
 OUTDATED_DRIFTLOG := $(CURDIR)/.cache/driftlog-7108f58a962957fefc748871d53ceab82d951abc/driftlog
 UNVETTED_DRIFTLOG := $(CURDIR)/.cache/driftlog-5b3c11bed619cfd13477e85ced06851b949a4a83/driftlog
 OLD_DRIFTLOG := $(CURDIR)/.cache/driftlog-5d5728594d8dca4cc1584e27f202afa442f689c5/driftlog
+# The last build of format 4.
+LAST_DRIFTLOG := $(CURDIR)/.cache/driftlog-b3a6dea9eae5807c99198e4dbf6ca48abacc034f/driftlog
 
-$(FIRST_DRIFTLOG) $(OUTDATED_DRIFTLOG) $(UNVETTED_DRIFTLOG) $(OLD_DRIFTLOG): $(CURDIR)/.cache/driftlog-%/driftlog:
+$(FIRST_DRIFTLOG) $(OUTDATED_DRIFTLOG) $(UNVETTED_DRIFTLOG) $(OLD_DRIFTLOG) $(LAST_DRIFTLOG): $(CURDIR)/.cache/driftlog-%/driftlog:
 	@git cat-file -e '$*^{commit}' 2>/dev/null || \
 		{ echo "commit $* is not in this clone, and the old build is made from it: try git fetch --unshallow"; exit 1; }
 	rm -rf $(@D) && mkdir -p $(@D)/source
@@ -244,8 +246,8 @@ $(FIRST_DRIFTLOG) $(OUTDATED_DRIFTLOG) $(UNVETTED_DRIFTLOG) $(OLD_DRIFTLOG): $(C
 scale: $(FIRST_DRIFTLOG)
 
 .PHONY: test-upgrade
-test-upgrade: $(FIRST_DRIFTLOG) $(OUTDATED_DRIFTLOG) $(UNVETTED_DRIFTLOG) $(OLD_DRIFTLOG) ## Upgrade and roll back a cluster under load, and raise buckets of format 1 (needs git history)
-	FIRST_DRIFTLOG=$(FIRST_DRIFTLOG) OUTDATED_DRIFTLOG=$(OUTDATED_DRIFTLOG) UNVETTED_DRIFTLOG=$(UNVETTED_DRIFTLOG) OLD_DRIFTLOG=$(OLD_DRIFTLOG) \
+test-upgrade: $(FIRST_DRIFTLOG) $(OUTDATED_DRIFTLOG) $(UNVETTED_DRIFTLOG) $(OLD_DRIFTLOG) $(LAST_DRIFTLOG) ## Upgrade and roll back a cluster under load, and raise buckets of format 1 (needs git history)
+	FIRST_DRIFTLOG=$(FIRST_DRIFTLOG) OUTDATED_DRIFTLOG=$(OUTDATED_DRIFTLOG) UNVETTED_DRIFTLOG=$(UNVETTED_DRIFTLOG) OLD_DRIFTLOG=$(OLD_DRIFTLOG) LAST_DRIFTLOG=$(LAST_DRIFTLOG) \
 		go test -tags upgrade -count 1 -v -run TestUpgrade ./test/e2e
 
 CASES := $(CURDIR)/.cache/cases
@@ -315,7 +317,7 @@ test-clouds: ## Run the stores' conformance, every command, and a cluster throug
 .PHONY: ahead
 ahead: ## Fetch and compile what the tests of real time need, and run none of them
 	-go test -exec true -count 1 ./...
-	-$(MAKE) --no-print-directory --keep-going emulators $(VERSITYGW) $(FIRST_DRIFTLOG) $(OUTDATED_DRIFTLOG) $(UNVETTED_DRIFTLOG) $(OLD_DRIFTLOG) dist
+	-$(MAKE) --no-print-directory --keep-going emulators $(VERSITYGW) $(FIRST_DRIFTLOG) $(OUTDATED_DRIFTLOG) $(UNVETTED_DRIFTLOG) $(OLD_DRIFTLOG) $(LAST_DRIFTLOG) dist
 	-git grep -l '^func Fuzz' -- '*_test.go' | xargs dirname | sort -u | xargs -I % go test -c -fuzz . -o /dev/null ./%
 
 .PHONY: bench-store

@@ -99,4 +99,5 @@ kafka-go joins anew if its connection ends, but it has one for each generation, 
 The fault runs' checker let an unacknowledged commit land at any time. It now may not land once its own client has had a later one acknowledged. Nothing orders it against other clients' commits, so those stay free.
 
 **What is left** besides. A proxy that accepts a connection long before it dials, as a frozen HAProxy does, hides that part of its age. It matters only for a client that commits without waiting for ApiVersions.
+Behind a PROXY header that states no age, such a commit is now doubted if its close has come too. One whose close is later still gets through, and to doubt that would refuse KafkaJS for ever.
 A commit that follows a transaction's, or one from before the raise, has no origin to go by, and is doubted only if it goes back.

@@ -213,6 +213,25 @@ func TestACommitThatNobodyAwaitsIsTakenFromANewerConnection(t *testing.T) {
 	})
 }
 
+// As from a frozen HAProxy, whose kernel has accepted the connection.
+func TestACommitThatNobodyAwaitsIsNotTakenFromAProxyThatStatesNoAge(t *testing.T) {
+	virtual.Run(t, func(t *testing.T, c *virtual.Cluster) {
+		n := c.Start(1, virtual.WithDoorPort)[0]
+		c.CreateTopic(orders, 1)
+		dialCommitter(t, c, n).mustCommit(20)
+		conn, err := c.DoorDialer(c.ClientHost())(t.Context(), "tcp", virtual.Door.String())
+		if err != nil {
+			t.Fatal(err)
+		}
+		committer{conn, t, "", -1}.send(30)
+		_ = conn.Close()
+		time.Sleep(3 * time.Second)
+		if got := committedOffset(t, c); got != 20 {
+			t.Errorf("the commit is %d, and should be 20", got)
+		}
+	})
+}
+
 func TestAClientThatReturnsToAnOldConnectionIsRefusedOnceAndMustOpenAnother(t *testing.T) {
 	virtual.Run(t, func(t *testing.T, c *virtual.Cluster) {
 		n := c.Start(1)[0]

@@ -28,6 +28,12 @@ func (c *conn) openedAt() time.Time {
 	return opened
 }
 
+// hidesItsAge is true behind a proxy that states none, unless the client has waited for its greeting. A frozen HAProxy's
+// kernel goes on accepting connections, and they reach a node as new when it wakes. Only the reader may call it.
+func (c *conn) hidesItsAge() bool {
+	return c.door() != nil && c.door().Age == 0 && c.transactingSince.Before(c.server.transport.TimeOf(c.accepted))
+}
+
 // retire ends a connection that is too old for what its client asks, so that the retry comes on a new one. It does not wait.
 // The client first gets its answers, or a heartbeat or a fetch on the same connection would fail too.
 func (c *conn) retire() {
