@@ -83,20 +83,15 @@ func (c *Catalog) Change(ctx context.Context, plan Plan) error {
 	if plan == nil {
 		return c.changes.join(ctx, nil)
 	}
-	var planned atomic.Pointer[format.CatalogChange]
 	checked := func(s *Snapshot, lanes []format.LaneID) (format.CatalogChange, error) {
 		change, err := plan(s, lanes)
 		if err == nil {
 			err = c.overtaken(ctx, change)
-			planned.Store(&change)
 		}
 		return change, cmp.Or(pause.PermitOf(ctx).Check(), ctx.Err(), err)
 	}
 	for {
 		err := c.changeOnce(ctx, checked)
-		if sender, made := pause.SenderOf(ctx), planned.Load(); err == nil && sender != nil && made != nil {
-			c.recent.own(sender, *made)
-		}
 		if !lacksRoom(err) {
 			return err
 		}

@@ -15,7 +15,6 @@ import (
 // A client may give up on a request, make the change through another node and go on, while this node sees its connection as open.
 // So a request is bound on arrival to the catalog as it was. Once it has waited for longer than any client's patience
 // is sure to last, it changes nothing that has been made or changed since. Until then it races with others as an equal.
-// The network may have held it too, so the same goes for what was changed since its connection was opened: see [pause.Sender].
 
 // ErrOvertaken refuses such a request. It has had no effect.
 var ErrOvertaken = errors.New("this was changed by another request while this one waited: try again")
@@ -25,7 +24,6 @@ type intent struct {
 	arrivedAt time.Time
 	slots     int64
 	lastID    format.TopicID
-	recent    *recentChanges
 }
 
 type intentKey struct{}
@@ -33,14 +31,11 @@ type intentKey struct{}
 // Bind returns the context for the changes of a request that arrived at some moment, and is starting.
 func (c *Catalog) Bind(ctx context.Context, arrivedAt time.Time) context.Context {
 	s := c.Snapshot()
-	return context.WithValue(ctx, intentKey{}, intent{arrivedAt, s.Slots(), s.lastID, &c.recent})
+	return context.WithValue(ctx, intentKey{}, intent{arrivedAt, s.Slots(), s.lastID})
 }
 
 // overtaken returns nil or ErrOvertaken.
 func (c *Catalog) overtaken(ctx context.Context, change format.CatalogChange) error {
-	if c.recent.doubts(pause.SenderOf(ctx), subjectsOf(change)...) {
-		return ErrOvertaken
-	}
 	saw, bound := ctx.Value(intentKey{}).(intent)
 	if !bound || time.Since(saw.arrivedAt) <= pause.Long {
 		return nil
@@ -52,12 +47,6 @@ func (c *Catalog) overtaken(ctx context.Context, change format.CatalogChange) er
 	return nil
 }
 
-// NameInDoubt reports whether a request may have meant an earlier topic of this name. If so its sender is doubted.
-func NameInDoubt(ctx context.Context, name string) bool {
-	saw, bound := ctx.Value(intentKey{}).(intent)
-	return bound && saw.recent.doubts(pause.SenderOf(ctx), subjectOfName(name))
-}
-
 // A subject is the hash of something that one change can set and a later one set again.
 type subject uint64
 
@@ -65,16 +54,10 @@ var subjectSeed = maphash.MakeSeed()
 
 func subjectOf[T comparable](name T) subject { return subject(maphash.Comparable(subjectSeed, name)) }
 
-// subjectOfName is which topic has the name. A user may have the same one.
-func subjectOfName(name string) subject { return ^subjectOf(name) }
-
 // subjectsOf has none for the rest of a topic's life, which cannot be undone: its id is used once, and its partitions only grow.
 func subjectsOf(change format.CatalogChange) (subjects []subject) {
 	if deletes(change) || change.Action == format.RestoreTopic || change.Action == format.PurgeTopic {
 		subjects = append(subjects, subjectOf(-int64(change.Topic))) // whether it is in the trash
-	}
-	if deletes(change) {
-		subjects = append(subjects, subjectOfName(change.Name))
 	}
 	if change.Action == format.ConfigureTopic || change.Action == format.ConfigureCluster {
 		subjects = append(subjects, subjectOf(change.Topic)) // no topic has the cluster's, which is 0
@@ -100,9 +83,6 @@ type recentChanges struct {
 	newer, older map[subject]int64
 	// Any subject may have been changed in the first forgotten slots. The older generation goes up to olderUntil.
 	forgotten, olderUntil int64
-
-	// dated has when this node learnt of each change.
-	dated pause.Changes[subject]
 }
 
 // note is called before a snapshot with these slots can be seen.
@@ -115,9 +95,6 @@ func (r *recentChanges) note(slots []*format.CatalogSlot) {
 				if r.newer == nil {
 					r.newer = map[subject]int64{}
 				}
-				if slot.Slot >= max(r.newer[s], r.older[s]) { // a slot may be read twice
-					r.dated.Note(s, nil, time.Now())
-				}
 				if r.newer[s] = max(r.newer[s], slot.Slot+1); len(r.newer) == maxRecentSubjects {
 					r.forgotten, r.olderUntil = max(r.forgotten, r.olderUntil), 0
 					for _, changedBy := range r.newer {
@@ -128,18 +105,6 @@ func (r *recentChanges) note(slots []*format.CatalogSlot) {
 			}
 		}
 	}
-}
-
-// own is for a change that a client's request has made. It puts none of that connection's later ones in doubt.
-func (r *recentChanges) own(by *pause.Sender, change format.CatalogChange) {
-	for _, s := range subjectsOf(change) {
-		r.dated.Note(s, by, time.Now())
-	}
-}
-
-// doubts spares a connection that has just been opened, since this node may only now have learnt of an earlier change.
-func (r *recentChanges) doubts(sender *pause.Sender, subjects ...subject) bool {
-	return sender != nil && time.Since(sender.OpenedAt) > pause.Long && slices.ContainsFunc(subjects, func(s subject) bool { return r.dated.Overtook(s, sender) })
 }
 
 // skip is for a checkpoint, which does not say what its slots changed.

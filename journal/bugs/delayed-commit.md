@@ -88,8 +88,9 @@ From write version 5 a commit is stored with its connection's id, a checksum of 
 - Non-members that share a partition would doubt each other for ever. So for 3.5 s after a doubt in its group, a non-member's commit is taken from a connection that is newer than that doubt and under a second old.
 - A member that loses its connection with the owner is often back before the next owner has the shard. Its commit is taken if it goes forward, its connection was opened within 2 s of that, and the stored commit came by one that was over 2 s old.
   To be harmed, a member would have to open a connection, give it up, go back to an older one, seek back and lose its coordinator, all in 2 s.
-- A tool that seeks on an old connection, after members have come and gone, looks like a held commit. Only Java's and franz-go's would try again. For the others a connection's first commit to a group is not doubted for following a member's.
-  That is what is left of `delayed-commit`. I looked for a way to tell librdkafka's admin client from its consumer, but both greet and ask for Metadata alike.
+- A tool that seeks on an old connection, after members have come and gone, looks like a held commit. Only Java's and franz-go's would try again. The others' commit waits 1.5 s, and is taken if no close and no other commit has come by then.
+  That is no proof, and is what is left of `delayed-commit`. At first a connection's first commit to a group was spared and the rest refused, and an independent test showed that a second rewind then failed.
+  I looked for a way to tell librdkafka's admin client from its consumer, but both greet and ask for Metadata alike.
 
 **The cost.** A client that goes back to an older connection has one refusal, as before, and now one new connection. franz-go does so at most changes of coordinator without a door. Sarama may have to start a fetch again, which takes it 2 s.
 Non-members that share a partition reconnect whenever they take turns. A stored commit is about 15 bytes larger, by arithmetic, and after a takeover each has 56 bytes more in memory until it is replaced.

@@ -17,13 +17,13 @@ func TestUpgradeFromFormat4KeepsCommitsAndCanGoBackUntilTheRaise(t *testing.T) {
 	payments := createTopic(m.ctx, t, m.Brokers(), "payments", 4)
 	traffic, tool, offset := startLoad(m.ctx, payments, m.Brokers()), admin(t, m.Brokers()), int64(1)
 	assignments, read := m.joinGroup(payments)
-	commitAll(m.ctx, t, tool, "ledger", payments, offset)
+	commitAll(m.ctx, t, tool, "tools", payments, offset)
 	replace := func(node *localcluster.Node, program string) {
 		t.Helper()
 		m.swap(node, program)
-		wantFixtureCommit(m.ctx, t, m.Cluster, "ledger", payments.name, 0, offset)
+		wantFixtureCommit(m.ctx, t, m.Cluster, "tools", payments.name, 0, offset)
 		offset++
-		commitAll(m.ctx, t, tool, "ledger", payments, offset)
+		commitAll(m.ctx, t, tool, "tools", payments, offset)
 		traffic.waitForProgress(m.ctx)
 	}
 	for _, program := range []string{binary, m.old, binary} {
@@ -36,7 +36,7 @@ func TestUpgradeFromFormat4KeepsCommitsAndCanGoBackUntilTheRaise(t *testing.T) {
 	m.awaitMetric(fmt.Sprintf("driftlog_write_version %d\n", format.Newest), nodes...)
 	for _, node := range nodes { // so that an owner writes origins, and the next reads them
 		offset++
-		commitAll(m.ctx, t, tool, "ledger", payments, offset)
+		commitAll(m.ctx, t, tool, "tools", payments, offset)
 		replace(node, binary)
 	}
 	traffic.stop()

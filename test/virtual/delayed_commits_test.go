@@ -81,6 +81,32 @@ func (c committer) commit(offset int64) error {
 	return kerr.ErrorForCode(response.(*kmsg.OffsetCommitResponse).Topics[0].Partitions[0].ErrorCode)
 }
 
+func (c committer) greet(software string) committer {
+	c.mustAsk(&kmsg.ApiVersionsRequest{Version: 3, ClientSoftwareName: software, ClientSoftwareVersion: "2.12.0"})
+	return c
+}
+
+// A heldStory is whose request the network has held, and how long after it the close comes.
+type heldStory struct {
+	software string
+	gap      time.Duration
+	// open says that this is still a bug.
+	open bool
+}
+
+var heldStories = map[string]heldStory{
+	"its client would try again":          {"apache-kafka-java", time.Minute, false},
+	"its close follows":                   {"librdkafka", time.Second, false},
+	"neither, so it looks like a new one": {"librdkafka", time.Minute, true},
+}
+
+func (s heldStory) deliver(c committer, request kmsg.Request) {
+	c.post(request)
+	time.Sleep(s.gap)
+	_ = c.Close()
+	time.Sleep(5 * time.Second)
+}
+
 // join makes it the group's only member.
 func (c committer) join() committer {
 	joined := c.mustAsk(&kmsg.JoinGroupRequest{
@@ -251,35 +277,38 @@ func TestAClientThatReturnsToAnOldConnectionIsRefusedOnceAndMustOpenAnother(t *t
 	})
 }
 
-func TestADelayedCommitOfANonMemberUndoesNoneOfAMemberThatHasComeAndGone(t *testing.T) {
-	virtual.Run(t, func(t *testing.T, c *virtual.Cluster) {
-		n := c.Start(1)[0]
-		c.CreateTopic(orders, 1)
-		alone := dialCommitter(t, c, n)
-		alone.mustCommit(3)
-		member := dialCommitter(t, c, n).join()
-		member.mustCommit(30)
-		member.leave()
-		alone.send(20)
-		time.Sleep(3 * time.Second)
-		if got := committedOffset(t, c); got != 30 {
-			t.Errorf("the commit is %d, and should be 30", got)
-		}
-	})
+// afterAMember returns a non-member's connection that is older than the commit of a member, which has left.
+func afterAMember(t *testing.T, c *virtual.Cluster, software string) committer {
+	n := c.Start(1)[0]
+	c.CreateTopic(orders, 1)
+	alone := dialCommitter(t, c, n).greet(software)
+	alone.mustCommit(3)
+	member := dialCommitter(t, c, n).join()
+	member.mustCommit(30)
+	member.leave()
+	return alone
 }
 
-// A tool's seek looks the same, and many tools would fail if it were refused.
-func TestADelayedFirstCommitOfANonMemberUndoesNoneOfAMember(t *testing.T) {
+func TestADelayedCommitOfANonMemberUndoesNoneOfAMemberThatHasComeAndGone(t *testing.T) {
+	for name, story := range heldStories {
+		t.Run(name, func(t *testing.T) {
+			virtual.Run(t, func(t *testing.T, c *virtual.Cluster) {
+				alone := afterAMember(t, c, story.software)
+				story.deliver(alone, alone.request(20))
+				if got := committedOffset(t, c); got != 30 && story.open {
+					known.Shows(t, "delayed-commit", "%d has replaced 30", got)
+				} else if got != 30 {
+					t.Errorf("the commit is %d, and should be 30", got)
+				}
+			})
+		})
+	}
+}
+
+func TestAToolThatKeepsItsConnectionMaySeekAfterMembers(t *testing.T) {
 	virtual.Run(t, func(t *testing.T, c *virtual.Cluster) {
-		n := c.Start(1)[0]
-		c.CreateTopic(orders, 1)
-		tool, member := dialCommitter(t, c, n), dialCommitter(t, c, n).join()
-		member.mustCommit(30)
-		member.leave()
-		tool.send(20)
-		time.Sleep(3 * time.Second)
-		if got := committedOffset(t, c); got != 30 {
-			known.Shows(t, "delayed-commit", "%d has replaced 30", got)
+		if afterAMember(t, c, "librdkafka").mustCommit(20); committedOffset(t, c) != 20 {
+			t.Error("its seek is not stored")
 		}
 	})
 }

@@ -13,17 +13,10 @@ import (
 	"driftlog/test/virtual"
 )
 
-func emptying(before int64) kmsg.Request {
+func emptying() kmsg.Request {
 	return &kmsg.DeleteRecordsRequest{Version: 1, TimeoutMillis: 2000, Topics: []kmsg.DeleteRecordsRequestTopic{
-		{Topic: orders, Partitions: []kmsg.DeleteRecordsRequestTopicPartition{{Offset: before}}},
+		{Topic: orders, Partitions: []kmsg.DeleteRecordsRequestTopicPartition{{Offset: -1}}},
 	}}
-}
-
-func keeping(millis string) kmsg.Request {
-	return &kmsg.IncrementalAlterConfigsRequest{Resources: []kmsg.IncrementalAlterConfigsRequestResource{{
-		ResourceType: kmsg.ConfigResourceTypeTopic, ResourceName: orders,
-		Configs: []kmsg.IncrementalAlterConfigsRequestResourceConfig{{Name: "retention.ms", Value: &millis}},
-	}}}
 }
 
 func appendOrders(t *testing.T, c *virtual.Cluster) {
@@ -32,97 +25,61 @@ func appendOrders(t *testing.T, c *virtual.Cluster) {
 	}
 }
 
-func ordersKept(t *testing.T, c *virtual.Cluster) int64 {
-	admin := c.Client().Admin()
-	starts, err := admin.ListStartOffsets(t.Context(), orders)
-	if err != nil {
-		t.Fatal(err)
-	}
-	ends, err := admin.ListEndOffsets(t.Context(), orders)
-	if err != nil {
-		t.Fatal(err)
-	}
-	return ends[orders][0].Offset - starts[orders][0].Offset
+// intact reports whether the topic still has its first event, and the group its commit.
+func intact(t *testing.T, c *virtual.Cluster) bool {
+	starts, _ := c.Client().Admin().ListStartOffsets(t.Context(), orders)
+	start, found := starts.Lookup(orders, 0)
+	return found && start.Err == nil && start.Offset == 0 && committedOffset(t, c) == 2
 }
 
-// The operator's request times out, so they do it again, and go on. The network then delivers the first, and no close.
-func TestADelayedDeletionTakesNothingThatCameAfterItWasDoneAgain(t *testing.T) {
-	topic := &kmsg.DeleteTopicsRequest{Version: 3, TimeoutMillis: 2000, TopicNames: []string{orders}}
-	group := &kmsg.DeleteGroupsRequest{Version: 1, Groups: []string{delayedGroup}}
-	offsets := &kmsg.OffsetDeleteRequest{Group: delayedGroup, Topics: []kmsg.OffsetDeleteRequestTopic{
+var deletions = map[string]kmsg.Request{
+	"events":  emptying(),
+	"a topic": &kmsg.DeleteTopicsRequest{Version: 3, TimeoutMillis: 2000, TopicNames: []string{orders}},
+	"a group": &kmsg.DeleteGroupsRequest{Version: 1, Groups: []string{delayedGroup}},
+	"offsets": &kmsg.OffsetDeleteRequest{Group: delayedGroup, Topics: []kmsg.OffsetDeleteRequestTopic{
 		{Topic: orders, Partitions: []kmsg.OffsetDeleteRequestTopicPartition{{}}},
-	}}
-	for name, story := range map[string]struct{ held, later kmsg.Request }{
-		"events":                     {emptying(-1), emptying(-1)},
-		"a topic":                    {topic, topic},
-		"an earlier topic's events":  {emptying(2), topic},
-		"a group":                    {group, group},
-		"offsets":                    {offsets, offsets},
-		"a retention that is undone": {keeping("1"), keeping("-1")},
-	} {
-		t.Run(name, func(t *testing.T) {
-			virtual.Run(t, func(t *testing.T, c *virtual.Cluster) {
-				owner := c.Start(1)[0]
-				c.CreateTopic(orders, 1)
-				appendOrders(t, c)
-				dialCommitter(t, c, owner).mustCommit(1)
-				cut := []committer{dialCommitter(t, c, owner), dialCommitter(t, c, c.Start(1)[0])}
-				time.Sleep(3 * time.Second)
-				if dialCommitter(t, c, owner).mustAsk(story.later); story.later == topic {
-					c.CreateTopic(orders, 1)
-				}
-				appendOrders(t, c)
-				dialCommitter(t, c, owner).mustCommit(2)
-				kept := ordersKept(t, c)
-				for _, conn := range cut {
-					if response, err := conn.ask(story.held); err == nil {
-						t.Errorf("the held request is answered with %+v", response)
+	}},
+}
+
+// keptConnection is older than any deletion's timeout, and than the topic and the commit.
+func keptConnection(t *testing.T, c *virtual.Cluster, software string) committer {
+	n := c.Start(1)[0]
+	kept := dialCommitter(t, c, n).greet(software)
+	time.Sleep(40 * time.Second)
+	c.CreateTopic(orders, 1)
+	appendOrders(t, c)
+	dialCommitter(t, c, n).mustCommit(2)
+	return kept
+}
+
+func TestADelayedDeletionTakesNothingThatCameAfterItsTimeout(t *testing.T) {
+	for what, deletion := range deletions {
+		for name, story := range heldStories {
+			t.Run(what+"/"+name, func(t *testing.T) {
+				virtual.Run(t, func(t *testing.T, c *virtual.Cluster) {
+					story.deliver(keptConnection(t, c, story.software), deletion)
+					if whole := intact(t, c); !whole && story.open {
+						known.Shows(t, "delayed-deletion", "it has taken %s", what)
+					} else if !whole {
+						t.Error("it has taken effect")
 					}
-				}
-				time.Sleep(time.Minute)
-				if events, commit := ordersKept(t, c), committedOffset(t, c); events != kept || commit != 2 {
-					t.Errorf("%d of %d events are left, and the commit is %d", events, kept, commit)
-				}
+				})
 			})
-		})
+		}
 	}
 }
 
-func TestAToolThatKeepsItsConnectionMayDeleteAgainAndAgain(t *testing.T) {
-	virtual.Run(t, func(t *testing.T, c *virtual.Cluster) {
-		n := c.Start(1)[0]
-		tool := dialCommitter(t, c, n)
-		for range 2 {
-			time.Sleep(time.Minute)
-			c.CreateTopic(orders, 1)
-			for range 2 {
-				appendOrders(t, c)
-				dialCommitter(t, c, n).mustCommit(1)
-				tool.mustAsk(emptying(-1))
-				tool.mustAsk(keeping("-1"))
-				tool.mustAsk(&kmsg.DeleteGroupsRequest{Version: 1, Groups: []string{delayedGroup}})
-			}
-			tool.mustAsk(&kmsg.DeleteTopicsRequest{Version: 3, TopicNames: []string{orders}})
-		}
-	})
-}
-
-func TestADelayedDeletionThatNobodyDidAgainTakesNoLaterEvents(t *testing.T) {
-	for software, retries := range map[string]bool{"apache-kafka-java": true, "librdkafka": false} {
-		t.Run(software, func(t *testing.T) {
+func TestAToolThatKeepsItsConnectionMayStillDelete(t *testing.T) {
+	for what, deletion := range deletions {
+		t.Run(what, func(t *testing.T) {
 			virtual.Run(t, func(t *testing.T, c *virtual.Cluster) {
-				n := c.Start(1)[0]
-				c.CreateTopic(orders, 1)
-				cut := dialCommitter(t, c, n)
-				cut.mustAsk(&kmsg.ApiVersionsRequest{Version: 3, ClientSoftwareName: software, ClientSoftwareVersion: "2.12.0"})
-				time.Sleep(10 * time.Second)
-				appendOrders(t, c)
-				cut.post(emptying(-1))
-				time.Sleep(3 * time.Second)
-				if kept := ordersKept(t, c); kept != 2 && retries {
-					t.Errorf("%d events are left", kept)
-				} else if kept != 2 {
-					known.Shows(t, "delayed-deletion", "%d of 2 events are left", kept)
+				tool := keptConnection(t, c, "librdkafka")
+				if tool.mustAsk(deletion); intact(t, c) {
+					t.Error("nothing was deleted")
+				}
+				began := time.Now()
+				if tool.mustAsk(deletion); time.Since(began) > time.Second {
+					t.Errorf("its next waited too, for %v", time.Since(began))
 				}
 			})
 		})

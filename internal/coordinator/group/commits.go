@@ -55,7 +55,7 @@ type CommitRequest struct {
 	Unawaited bool `cbor:",omitempty"`
 	// Unproved is how old its connection may have been when this came. The earliest builds leave it out.
 	Unproved time.Duration `cbor:",omitempty"`
-	// SentOnce says that this may be a tool's seek, which would not be repeated. It is not doubted for following the group's members.
+	// SentOnce says that its client may not repeat it, and that its node knows [ErrMayBeSeek].
 	SentOnce bool `cbor:",omitempty"`
 	// Audited is how long it has waited for its record in the audit log. Earlier builds ignore it.
 	Audited time.Duration `cbor:",omitempty"`

@@ -21,8 +21,11 @@ import (
 // the one that it replaces: it came by the same connection, or by one that was opened since, or from a later generation.
 // Any other is in doubt. Nothing that comes later on that connection proves more, so its node ends it, and a live client opens another.
 
-// ErrInDoubt refuses a commit or a deletion for the age of its connection. It is for the client's node, and not for the client.
+// ErrInDoubt refuses a commit for the age of its connection. It is for the client's node, and not for the client.
 var ErrInDoubt = kerr.OffsetNotAvailable
+
+// ErrMayBeSeek takes its place for a non-member that only follows members, as a tool does that has kept its connection.
+var ErrMayBeSeek = kerr.PreferredLeaderNotAvailable
 
 const (
 	// noConnection is the id in an origin if none is known to be the client's latest. A client's is odd.
@@ -93,6 +96,14 @@ func (g *group) refuseIfLate(r datedCommit, origin *commitOrigin) error {
 	if len(inDoubt) == 0 {
 		return nil
 	}
+	maySeek := r.SentOnce && !r.Unawaited
+	for p := range inDoubt {
+		last := g.commits[p].origin
+		maySeek = maySeek && last != nil && last.generation >= 0
+	}
+	if maySeek {
+		return ErrMayBeSeek
+	}
 	if !g.hasRivals(r) {
 		g.doubtedAt = r.arrival.Since
 	}
@@ -116,7 +127,7 @@ func (g *group) doubts(r datedCommit, commit Commit, origin *commitOrigin) bool 
 	case last.ID == origin.ID || r.opened().After(last.Since):
 		return false
 	case g.membership.empty():
-		return r.Unawaited || !g.isRivalsRetry(r) && !(r.SentOnce && last.generation >= 0)
+		return r.Unawaited || !g.isRivalsRetry(r)
 	case last.member != origin.member || origin.generation-last.generation > 0: // epochs wrap around
 		return false // the group has rebalanced since, and this member has heard of that
 	}

@@ -40,9 +40,6 @@ func (s *Server) deleteRecords(ctx context.Context, req *kmsg.DeleteRecordsReque
 			}
 			partitions[j] = kmsg.DeleteRecordsResponseTopicPartition{Partition: asked.Partition, LowWatermark: -1, ErrorCode: code}
 			if code == 0 {
-				if catalog.NameInDoubt(ctx, topic.Topic) || asked.Offset == lane.AllEvents && callOf(ctx).mayHaveOutlived(adminTimeout(req)) {
-					return nil
-				}
 				deletions = append(deletions, lane.Deletion{Partition: partition, Before: asked.Offset})
 				answers = append(answers, &partitions[j])
 				changes = append(changes, partitionChange{topic.Topic, asked.Partition, audit.Details{"before": asked.Offset}})

@@ -16,11 +16,7 @@ import (
 )
 
 func (s *Server) deleteGroups(ctx context.Context, req *kmsg.DeleteGroupsRequest) kmsg.Response {
-	c := callOf(ctx)
-	if c.mayHaveOutlived(defaultAdminTimeout) {
-		return nil
-	}
-	groups, names := c.deletingGroups(), withoutRepeats(req.Groups, func(name string) string { return name })
+	names := withoutRepeats(req.Groups, func(name string) string { return name })
 	allowed, records := map[string]bool{}, []audit.Record{}
 	for _, name := range names {
 		if allowed[name] = callerOf(ctx).Authorize(auth.Delete, auth.Group(name)); allowed[name] {
@@ -37,9 +33,9 @@ func (s *Server) deleteGroups(ctx context.Context, req *kmsg.DeleteGroupsRequest
 		} else if unrecorded != nil {
 			return shard.Refused[struct{}](errNotRecorded)
 		}
-		return groups.Delete(group.DeleteRequest{Group: name})
+		return callOf(ctx).groups().Delete(group.DeleteRequest{Group: name})
 	}, func(name string, _ struct{}, err error) {
-		if c.noteDoubt(err); allowed[name] {
+		if allowed[name] {
 			results = append(results, resultOf(err))
 		}
 		resp.Groups = append(resp.Groups, kmsg.DeleteGroupsResponseGroup{Group: name, ErrorCode: compat.GroupCode(err)})

@@ -15,10 +15,6 @@ import (
 )
 
 func (s *Server) offsetDelete(ctx context.Context, req *kmsg.OffsetDeleteRequest) kmsg.Response {
-	c := callOf(ctx)
-	if c.mayHaveOutlived(defaultAdminTimeout) {
-		return nil
-	}
 	finder := s.newTopicFinder(ctx, auth.Read)
 	if err := finder.refresh(); err != nil {
 		return &kmsg.OffsetDeleteResponse{ErrorCode: compat.GroupCode(err)}
@@ -46,8 +42,7 @@ func (s *Server) offsetDelete(ctx context.Context, req *kmsg.OffsetDeleteRequest
 	if err != nil {
 		return &kmsg.OffsetDeleteResponse{ErrorCode: errNotRecorded.Code}
 	}
-	errs, err := c.deletingGroups().DeleteCommits(deletion).Wait(ctx)
-	c.noteDoubt(err)
+	errs, err := callOf(ctx).groups().DeleteCommits(deletion).Wait(ctx)
 	if attempt.end(ctx, errs, err); err != nil {
 		return &kmsg.OffsetDeleteResponse{ErrorCode: compat.GroupCode(err)}
 	}

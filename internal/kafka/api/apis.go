@@ -185,11 +185,16 @@ func startTimed[Request kmsg.Request](s *Server, c *call, req Request, timeout f
 	if !admitted {
 		return
 	}
+	inDoubt := c.mayHaveOutlived(req)
 	go func() {
 		if !awaitRoom(0) {
 			return
 		}
-		ctx, cancel := context.WithTimeout(bound, timeout(req)-c.timeUsed(req))
+		left := timeout(req) - c.timeUsed(req)
+		if inDoubt && !c.provesNew() {
+			return
+		}
+		ctx, cancel := context.WithTimeout(bound, left)
 		defer cancel()
 		c.replyUnlessOld(handle(s, c.within(ctx), req))
 	}()

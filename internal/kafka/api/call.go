@@ -24,8 +24,6 @@ type call struct {
 	clientID      string
 	// permit is nil unless the request changes something, and is no Produce.
 	permit *pause.Permit
-	// sender is nil unless it is a barrier.
-	sender *pause.Sender
 	// doubted says that the node was in doubt when the call started.
 	doubted bool
 	// origin is nil until the call has asked a shard.

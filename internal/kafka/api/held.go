@@ -4,16 +4,21 @@
 package api
 
 import (
-	"errors"
+	"slices"
 	"time"
 
-	"driftlog/internal/coordinator/group"
+	"github.com/twmb/franz-go/pkg/kmsg"
+
 	"driftlog/internal/kafka/compat"
-	"driftlog/internal/log/part"
+	"driftlog/internal/log/lane"
 	"driftlog/internal/pause"
 )
 
 const reasonHeld = "too old to show that a request is new"
+
+// closeTime is how long a request in doubt waits for its client's close, if that client would not send it again. That proves nothing,
+// but a close seldom comes much later than what was sent before it.
+const closeTime = pause.Long + pause.Long/2
 
 // openedAt is before the client sent any request on the connection, other than a greeting that it waited for. Only the reader may call it.
 // It counts the wait at a door, and any long one in the listen backlog. A short one cannot be told from none.
@@ -52,23 +57,44 @@ func (c *conn) retire() {
 	}()
 }
 
-// mayHaveOutlived is for a deletion that takes whatever there is when it comes. It doubts one whose timeout may have passed on the way.
-// That is any on an old connection, so it spares the clients that would not try again. Theirs are doubted once somebody has done it again.
-func (c *call) mayHaveOutlived(timeout time.Duration) bool {
-	if c.conn.client.RepeatsAdminRequests() && time.Since(c.sender.OpenedAt) > timeout {
-		c.sender.Doubt()
-	}
-	return c.sender.Doubted()
+// staysOpen waits for closeTime, and reports whether the client is still there.
+func (c *conn) staysOpen() bool {
+	sleep(c.ctx, closeTime)
+	return !c.Gone()
 }
 
-// deletingGroups is [call.groups] for a deletion. Its outcomes are for [call.noteDoubt].
-func (c *call) deletingGroups() *group.Coordinator {
-	c.shardOrigin().Connection = part.Connection{ID: c.sender.Connection, Since: c.sender.OpenedAt}
-	return c.groups()
+// takesWhatItFinds is true of a deletion that, if it came late, would take things that were made since it was sent.
+func takesWhatItFinds(req kmsg.Request) bool {
+	switch req := req.(type) {
+	case *kmsg.DeleteRecordsRequest:
+		return slices.ContainsFunc(req.Topics, func(t kmsg.DeleteRecordsRequestTopic) bool {
+			return slices.ContainsFunc(t.Partitions, func(p kmsg.DeleteRecordsRequestTopicPartition) bool { return p.Offset == lane.AllEvents })
+		})
+	case *kmsg.DeleteTopicsRequest:
+		return len(req.TopicNames) > 0 || slices.ContainsFunc(req.Topics, func(t kmsg.DeleteTopicsRequestTopic) bool { return t.Topic != nil })
+	case *kmsg.DeleteGroupsRequest, *kmsg.OffsetDeleteRequest:
+		return true
+	}
+	return false
 }
 
-func (c *call) noteDoubt(err error) {
-	if errors.Is(err, group.ErrInDoubt) {
-		c.sender.Doubt()
+// mayHaveOutlived is true of such a deletion if its timeout may have passed on its way here. Only the reader may call it.
+func (c *call) mayHaveOutlived(req kmsg.Request) bool {
+	if !takesWhatItFinds(req) {
+		return false
 	}
+	came, timeout := c.conn.server.transport.TimeOf(c.WaitingSince()), min(adminTimeout(req), defaultAdminTimeout)
+	lingered := instant(c.conn.lingeredAt.Load())
+	return came.Sub(c.conn.openedAt()) > timeout && (lingered == 0 || c.WaitingSince()-lingered > timeout)
+}
+
+// provesNew is for such a request, before any of it is done. It reports false if it has hung up instead, and answered the call.
+// A client that tries again does so on a new connection, which is proof. Any other would fail, so its request only waits for a close.
+func (c *call) provesNew() bool {
+	if c.conn.client.RepeatsAdminRequests() || !c.conn.staysOpen() {
+		c.hangUp(reasonHeld)
+		return false
+	}
+	c.conn.lingeredAt.Store(int64(c.conn.server.now())) // or a tool would wait so long for each of many
+	return true
 }

@@ -8,8 +8,6 @@ import (
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kmsg"
-
-	"driftlog/internal/pause"
 )
 
 // overlapping are the APIs that change something, and may still be under way together. Each of them has its place in a
@@ -28,8 +26,7 @@ func (a *api) isBarrier() bool { return a.effect != reads && !slices.Contains(ov
 // bind returns the context in which a request's changes to the catalog are held to what it has seen.
 func (c *call) bind() context.Context {
 	if s := c.conn.server; c.api.isBarrier() {
-		c.sender = &pause.Sender{Connection: c.conn.id | 1, OpenedAt: c.conn.openedAt()}
-		return s.backend.Admin.Bind(pause.SentBy(c.conn.ctx, c.sender), time.Now().Add(c.WaitingSince()-s.now()))
+		return s.backend.Admin.Bind(c.conn.ctx, time.Now().Add(c.WaitingSince()-s.now()))
 	}
 	return c.conn.ctx
 }

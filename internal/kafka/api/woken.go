@@ -55,12 +55,10 @@ func (c *call) callerGone() func() bool {
 	}
 }
 
-// replyUnlessOld is for a request whose permit may have run out while it was handled, or whose sender has been doubted. That one needs no response.
+// replyUnlessOld is for a request whose permit may have run out while it was handled.
 func (c *call) replyUnlessOld(resp kmsg.Response) {
 	if c.api.effect == changes && c.permit.Refused() {
 		c.hangUp(reasonOld)
-	} else if c.sender.Doubted() {
-		c.hangUp(reasonHeld)
 	} else {
 		c.reply(resp)
 	}

@@ -9,7 +9,6 @@ import (
 	"driftlog/internal/format"
 	"driftlog/internal/log/lane"
 	"driftlog/internal/log/laneio"
-	"driftlog/internal/pause"
 )
 
 // Owners takes the rare requests that only a partition's owner can answer, DeleteRecords and DescribeProducers, to that owner.
@@ -21,9 +20,6 @@ type Owners struct {
 	OwnLane func(format.Partition) *laneio.Lane
 	// Lookup answers as ListOffsets does.
 	Lookup func(context.Context, []lane.Lookup)
-
-	// deleted has the last DeleteRecords that this node has carried out in each partition.
-	deleted pause.Changes[format.Partition]
 }
 
 // atOwners gives each other owner its share of some requests, side by side. The rest are for this node.
