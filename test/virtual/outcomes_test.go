@@ -157,9 +157,11 @@ func TestARequestThatWasGivenUpBeforeACommitJoinsNoLaterTransaction(t *testing.T
 		p.add(0)
 		mayRestart()
 		p.write(0, 1, nil)
-		p.write(1, 0, kerr.UnknownProducerID)
+		late := *p // of a client that would abort by itself, if it had not given the batch up
+		late.Client = p.cluster.Client(kgo.MaxVersions(kversion.V3_6_0()), kgo.SoftwareNameAndVersion("sarama", "v1.46.0"))
+		late.write(1, 0, kerr.UnknownProducerID)
 		p.sendOffset(kerr.UnknownProducerID)
-		p.end(kgo.TryCommit, kerr.InvalidTxnState) // a client that repeats a batch on a new connection has not given it up, and has now lost it
+		p.end(kgo.TryCommit, nil)
 		p.wantEmpty(1)
 	})
 }

@@ -443,9 +443,9 @@ func (p *produce) storedNothing() bool {
 
 func (p *produce) finish() {
 	p.client.NoteDeletedTopics(func(ref wire.TopicRef) bool { return p.conn.server.cachedTopic(ref) != nil })
-	if lost := p.client.LostBatch(); lost != nil {
+	if lost, mayBeOver := p.client.LostBatch(); lost != nil {
 		go func() {
-			p.doomTransaction(lost)
+			p.doomTransaction(lost, mayBeOver)
 			p.release()
 		}()
 		return

@@ -84,6 +84,20 @@ func TestEachClientHearsOfAClosedPartInAWayThatMakesItAbort(t *testing.T) {
 	}
 }
 
+func TestAProducerHearsThatItHasTimedOutThoughItsCoordinatorIsOutOfReach(t *testing.T) {
+	for refusal, want := range map[error]*kerr.Error{
+		lane.ErrOldProducerEpoch: kerr.InvalidProducerEpoch,
+		lane.ErrPartClosed:       kerr.UnknownProducerID,
+		lane.ErrNotAdded:         kerr.RequestTimedOut, // its transaction is open, and must be doomed first
+	} {
+		inVirtualTime(t, Config{}, func(t *testing.T, s *testServer) {
+			s.groups.closeAll()
+			s.fake.change(func() { s.fake.faults[events(0)] = refusal })
+			expectCode(t, refusal, s.dialAs("kgo", "v1.22.4").produce(transactionalProduce(9, "ledger"))[0].ErrorCode, want)
+		})
+	}
+}
+
 func TestReadCommittedStopsAtTheStableOffsetAndHearsOfAbortsInEveryVersion(t *testing.T) {
 	s := startTCP(t)
 	c, event := s.dial(), eventOf(10)

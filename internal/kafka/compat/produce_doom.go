@@ -1,25 +1,31 @@
 package compat
 
 import (
+	"errors"
+
 	"github.com/twmb/franz-go/pkg/kerr"
 
 	"driftlog/internal/batch"
+	"driftlog/internal/log/lane"
 )
 
 // Some clients commit a transaction whatever has become of its batches. So such a client
 // hears of a final refusal only once its coordinator has recorded that the transaction cannot commit.
 
 // LostBatch is a batch for whose sake the request's transaction must be doomed before the reply, or nil.
-func (p *Produce) LostBatch() batch.Batch {
+// mayBeOver says that its lane has only found no part open, which is also how a producer hears that it has timed out.
+func (p *Produce) LostBatch() (lost batch.Batch, mayBeOver bool) {
 	if !p.Transactional {
-		return nil
+		return nil, false
 	}
 	for try := range p.Attempts {
-		if _, _, err := p.outcome(try); p.dooms(try, err) {
-			return try.header()
+		if _, _, err := p.outcome(try); !p.dooms(try, err) {
+			continue
+		} else if lost = try.header(); try.Append == nil || !errors.Is(try.Append.Err, lane.ErrPartClosed) {
+			return lost, false
 		}
 	}
-	return nil
+	return lost, lost != nil
 }
 
 // NoteDoomed lets the reply give final refusals. Until then they are [CodeInDoubt], and the client sends those batches again.
@@ -39,6 +45,8 @@ func (p *Produce) dooms(try *Attempt, err error) bool {
 	case CodeRetry, CodeInDoubt: // which is all that a fault can cause
 		return false
 	case kerr.TransactionalIDAuthorizationFailed.Code: // the transaction is someone else's
+		return false
+	case kerr.InvalidProducerEpoch.Code: // its lane knows that the epoch is over
 		return false
 	case kerr.UnknownTopicOrPartition.Code, kerr.UnknownTopicID.Code:
 		return p.Gets(DoubtInTransactions) // franz-go gives the batch up after a few of these, and its topic may be undeleted
