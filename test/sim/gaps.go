@@ -2,6 +2,7 @@ package sim
 
 import (
 	"bytes"
+	"slices"
 
 	"driftlog/internal/batch"
 	"driftlog/internal/log/lane"
@@ -37,8 +38,22 @@ func (w *world) misjudgesRange(r *lane.Read) bool {
 func (n *node) judgeCrossing(r *lane.Read) (next int64) {
 	if r.Bytes == 0 {
 		return r.Offset
-	} else if len(r.Batches) != 1 || !bytes.Equal(r.Batches[0], lane.MarkerAt(r.Start-1, batch.Batch(r.Batches[0]).LeaderEpoch())) {
+	} else if len(r.Batches) != 1 || !bytes.Equal(r.Batches[0], lane.MarkerAt(r.Start-1, n.epochOfCrossing(r))) {
 		n.failf("wrong read: %v serves %v from %d, and it starts at %d", n, r.Partition, r.Offset, r.Start)
 	}
 	return r.Start
+}
+
+// epochOfCrossing is that of the batch before the start. If a partition may have forgotten that, the marker may have a later batch's.
+func (n *node) epochOfCrossing(r *lane.Read) int32 {
+	const remembered = 32
+	var epochs []int32
+	for _, b := range n.truth.log(r.Partition).from(r.Start - 1) {
+		epochs = append(epochs, b.LeaderEpoch())
+	}
+	epochs = slices.Compact(epochs)
+	if given := batch.Batch(r.Batches[0]).LeaderEpoch(); slices.Contains(epochs[:max(1, len(epochs)+1-remembered)], given) {
+		return given
+	}
+	return epochs[0]
 }
