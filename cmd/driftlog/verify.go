@@ -123,6 +123,9 @@ func reachBucket(ctx context.Context, where bucketFlags) (store.Bucket, error) {
 	for range attempts {
 		attempt, cancel := context.WithTimeout(ctx, attemptTimeout)
 		_, err = bucket.List(attempt, "", "", 1)
+		if _, short := errors.AsType[*store.ShortPage](err); short {
+			err = nil
+		}
 		if cancel(); err == nil {
 			return bucket, nil
 		}

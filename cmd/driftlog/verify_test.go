@@ -3,6 +3,8 @@ package main
 import (
 	"fmt"
 	"io"
+	"net/http"
+	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"strings"
@@ -47,5 +49,19 @@ func TestVerifyNamesALostMarkAndKeysThatAreNotTheClusters(t *testing.T) {
 		if !strings.Contains(said.String(), want) {
 			t.Errorf("no %q in\n%s", want, &said)
 		}
+	}
+}
+
+// S3 gives such a page when a listing begins among many delete markers.
+func TestAListingThatBeginsWithAnEmptyPageReachesTheBucket(t *testing.T) {
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		io.WriteString(w, "<ListBucketResult><KeyCount>0</KeyCount><IsTruncated>true</IsTruncated><NextContinuationToken>next</NextContinuationToken></ListBucketResult>")
+	}))
+	defer server.Close()
+	for name, value := range map[string]string{"AWS_ACCESS_KEY_ID": "any", "AWS_SECRET_ACCESS_KEY": "any", "AWS_REGION": "us-east-1", "AWS_EC2_METADATA_DISABLED": "true"} {
+		t.Setenv(name, value)
+	}
+	if _, err := reachBucket(t.Context(), bucketFlags{url: "s3://events/log", options: driver.OpenOptions{S3Endpoint: server.URL}}); err != nil {
+		t.Error(err)
 	}
 }
