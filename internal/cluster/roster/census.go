@@ -21,7 +21,11 @@ type Census []format.Heartbeat
 
 // TakeCensus fails unless it can read every recent heartbeat.
 func TakeCensus(ctx context.Context, client store.Client) (Census, error) {
-	return takeCensus(ctx, client, func(date, _ time.Time) (time.Time, error) { return timeByKnock(ctx, client, date) })
+	census, err := takeCensus(ctx, client, func(date, _ time.Time) (time.Time, error) { return timeByKnock(ctx, client, date) })
+	if len(census) == maxNodesListed {
+		return nil, fmt.Errorf("there are %d recent heartbeats or more", maxNodesListed)
+	}
+	return census, err
 }
 
 // PreviewCensus writes nothing. A date that no heartbeat bears out counts if this machine's clock does.
@@ -42,9 +46,6 @@ func takeCensus(ctx context.Context, client store.Client, redate redating) (cens
 	listing, err := listHeartbeats(ctx, client)
 	if err != nil {
 		return nil, err
-	}
-	if len(listing) == maxNodesListed {
-		return nil, fmt.Errorf("there are more than %d heartbeats", maxNodesListed)
 	}
 	now, err := censusTime(client.Time(), listing, redate)
 	if err != nil {

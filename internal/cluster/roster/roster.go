@@ -168,11 +168,26 @@ func (r *Roster) list(ctx context.Context) error {
 	return err
 }
 
-func listHeartbeats(ctx context.Context, client store.Client) ([]store.Object, error) {
-	return store.ListWanted(ctx, client, store.Request{Op: store.List, Class: store.Flush, Key: format.HeartbeatsPrefix, Limit: maxNodesListed}, func(key string) bool {
-		_, stray := format.ParseHeartbeatKey(key)
-		return stray == nil
-	})
+// listHeartbeats returns the newest maxNodesListed, by key. A copy that got no deletes has that of every node which has ever run.
+func listHeartbeats(ctx context.Context, client store.Client) (newest []store.Object, _ error) {
+	for request := (store.Request{Op: store.List, Class: store.Flush, Key: format.HeartbeatsPrefix, Limit: maxNodesListed}); ; {
+		page, err := store.ListWanted(ctx, client, request, func(key string) bool {
+			_, stray := format.ParseHeartbeatKey(key)
+			return stray == nil
+		})
+		if err != nil {
+			return nil, err
+		}
+		if newest = append(newest, page...); len(newest) > maxNodesListed {
+			slices.SortStableFunc(newest, func(a, b store.Object) int { return b.Modified.Compare(a.Modified) })
+			newest = newest[:maxNodesListed]
+			slices.SortFunc(newest, func(a, b store.Object) int { return cmp.Compare(a.Key, b.Key) })
+		}
+		if len(page) < maxNodesListed {
+			return newest, nil
+		}
+		request.After = page[len(page)-1].Key
+	}
 }
 
 // firstToMeet picks among many strangers, since one that answers tells of the rest. Each node begins

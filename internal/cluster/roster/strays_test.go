@@ -47,3 +47,34 @@ func TestOthersObjectsAmongTheHeartbeatsAreKeptAndHideNoNode(t *testing.T) {
 		}
 	})
 }
+
+// A copy of a bucket that gets no deletes has them.
+func TestTheHeartbeatsOfAllNodesThatEverRanHideNoLivingNode(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const self, living, dead = 0xe << 60, 0xf << 60, 2*maxNodesListed + 1
+		bucket := driver.NewMemory()
+		beat := func(id format.NodeID) {
+			if err := bucket.Put(t.Context(), format.HeartbeatKey(id), [][]byte{format.Heartbeat{Statement: &format.Statement{ID: id}}.Encode()}); err != nil {
+				t.Fatal(err)
+			}
+		}
+		for id := range format.NodeID(dead) {
+			beat(id + 1)
+		}
+		time.Sleep(2 * deleteAfter)
+		beat(living)
+
+		client := &readers{Client: driver.NewDriver(bucket, driver.DriverOptions{})}
+		if census, err := PreviewCensus(t.Context(), client.Client, time.Now); err != nil || len(census) != 1 {
+			t.Errorf("the census has %d nodes: %v", len(census), err)
+		}
+		roster := &Roster{
+			Client: client, View: func() *routing.View { return &routing.View{Self: &format.Statement{ID: self}} },
+			Update: func(func(Observer)) {}, Serving: func() bool { return false },
+		}
+		roster.Join(t.Context())
+		if !slices.Contains(client.keys, format.HeartbeatKey(living)) || len(*roster.dead.Load()) == 0 {
+			t.Errorf("%d heartbeats were read, and %d keys are to be deleted", len(client.keys), len(*roster.dead.Load()))
+		}
+	})
+}
