@@ -231,3 +231,14 @@ func TestATopicThatIsMadeAgainHasLeaderEpochsAboveAllThatItHadBefore(t *testing.
 		})
 	}
 }
+
+func TestVerifyCountsNoSkippedOffsetAndMissesNoClaimOfTheOldCluster(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		bucket := agedBucket(t, 3)
+		must(t, bucket.Put(t.Context(), format.IDBlockCopyKey(5), [][]byte{format.EncodeIDBlock(format.NewNonce(), format.Anybody)}))
+		_, client := recovered(t, bucket, Options{MaxLag: 2 * time.Hour})
+		if report, err := verify.Run(t.Context(), client, func(verify.Progress) {}); err != nil || len(report.Problems) > 0 || report.Events != 3 {
+			t.Errorf("verify reports %+v, %v", report, err)
+		}
+	})
+}

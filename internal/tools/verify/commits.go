@@ -1,6 +1,7 @@
 package verify
 
 import (
+	"bytes"
 	"fmt"
 	"slices"
 
@@ -10,7 +11,7 @@ import (
 
 // A commit's record may be written before its coordinator has heard how far its parts' lanes had come, so needs.go can miss a
 // lane that ends too soon. Once a part's marker is confirmed it cannot. Until then nothing shows that the part is all there.
-// In the bucket that nodes wrote to it always is, and only the operator knows whether this is that bucket.
+// In the bucket that nodes wrote to it always is, and so it is in a copy that has the end of a cluster which was stopped.
 
 // An UnconfirmedPart belongs to a transaction that has committed, and is not known to have its marker.
 type UnconfirmedPart struct {
@@ -20,6 +21,9 @@ type UnconfirmedPart struct {
 }
 
 func (a *audit) findUnconfirmedParts() {
+	if a.showsStop() {
+		return
+	}
 	for _, c := range a.chains {
 		for _, shard := range c.state.Shards() {
 			a.findUnconfirmedIn(c, c.state.Records(shard))
@@ -30,6 +34,27 @@ func (a *audit) findUnconfirmedParts() {
 			}
 		}
 	}
+}
+
+// showsStop reports whether every node has left in order, and each lane that holds anything ends with the receipt that its owner then wrote.
+func (a *audit) showsStop() bool {
+	for _, c := range a.chains {
+		if len(c.state.Partitions())+len(c.state.Shards()) == 0 && c.state.Moves().Outgoing == nil {
+			continue
+		}
+		end := c.state.Next
+		seal, sealed := c.slots[end]
+		receipt := c.slots[format.Position{Epoch: end.Epoch, Slot: end.Slot + 1}].segment
+		if !c.whole || !sealed || !seal.sealed() || receipt == nil || !bytes.Equal(receipt.Head(), c.state.Receipt().Body[0]) {
+			return false
+		}
+	}
+	for _, data := range a.read(a.list(format.HeartbeatsPrefix)) { // a node's last may land after it has deleted it
+		if heartbeat, err := format.DecodeHeartbeat(data); err != nil || heartbeat.Statement.Condition != format.Leaving {
+			return false
+		}
+	}
+	return true
 }
 
 // releasedShards are those of a release whose segment has been read.

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 
+	"driftlog/internal/cluster/roster"
 	"driftlog/internal/format"
 	"driftlog/internal/store"
 )
@@ -55,8 +56,17 @@ func hasKey(listing []store.Object, key string) bool {
 }
 
 func (a *audit) checkIDBlocks() {
-	copies := a.list(format.IDBlockCopiesPrefix)
-	for range a.readWithCopies(a.list(format.IDBlocksPrefix), copies, format.KindIDBlock) { // a claim refers to nothing
+	// The claims of a cluster that has been recovered are all below the new one's, which reads none of them.
+	last, err := roster.LastRecovery(a.ctx, a.client)
+	a.problem(format.RecoveriesPrefix, err)
+	own := func(prefix string) []store.Object {
+		return slices.DeleteFunc(a.list(prefix), func(o store.Object) bool {
+			block, stray := format.ParseIDBlockKey(format.OriginalOf(o.Key))
+			return stray == nil && block < last.FirstIDBlock
+		})
+	}
+	copies := own(format.IDBlockCopiesPrefix)
+	for range a.readWithCopies(own(format.IDBlocksPrefix), copies, format.KindIDBlock) { // a claim refers to nothing
 	}
 }
 

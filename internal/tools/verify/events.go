@@ -24,6 +24,8 @@ type pack struct {
 	// reaches has the [format.Ref.AbortReach] of each section that has aborts.
 	reaches        map[format.Partition]int64
 	unlistedAborts []extent
+	// spacers cover offsets that no event has had.
+	spacers []extent
 	// cleaned says that some batch has more offsets than events and was not imported, and produced that some has a producer.
 	cleaned, produced bool
 	hasRows           bool
@@ -105,6 +107,9 @@ func (p *pack) checkChunk(object []byte, partition format.Partition, chunk forma
 		}
 		for b, rows := range batch.All(data) {
 			p.cleaned = p.cleaned || b.Span() != int64(b.Count()) && !b.Imported()
+			if b.Control() && b.Imported() {
+				p.spacers = append(p.spacers, extent{partition, b.BaseOffset(), b.NextOffset()})
+			}
 			p.hasRows = p.hasRows || rows != nil
 			p.produced = p.produced || rows != nil || (b.Idempotent() || b.Transactional()) && !b.Control()
 		}
@@ -142,6 +147,8 @@ type trail struct {
 	p          *format.PartitionState
 	cleanTo    int64
 	suspicions []suspicion
+	// skipped counts the offsets that spacers cover.
+	skipped int64
 }
 
 // suspect notes that an object, which should hold the offsets from base up to end, does not.
@@ -150,7 +157,7 @@ func (t *trail) suspect(key string, err error, base, end int64) {
 }
 
 // checkEvents follows a partition from its start to its end, or up to an offset: through packs, then segments.
-func (c *laneAudit) checkEvents(p *format.PartitionState, root *format.Root, upTo int64) []suspicion {
+func (c *laneAudit) checkEvents(p *format.PartitionState, root *format.Root, upTo int64) *trail {
 	t, next := &trail{laneAudit: c, p: p, cleanTo: root.CleanTo()}, p.Start
 	if topic := c.catalog.Kept(p.Partition.Topic); t.cleanTo > 0 && (topic == nil || !topic.EverCompacted) {
 		t.suspect(format.CheckpointsPrefix(c.id), format.Damaged("has a base for a topic that was never compacted"), 0, t.cleanTo)
@@ -193,7 +200,7 @@ func (c *laneAudit) checkEvents(p *format.PartitionState, root *format.Root, upT
 		}
 	}
 	follows(min(p.End, upTo), p.End)
-	return t.suspicions
+	return t
 }
 
 // spare notes the packs that a root keeps alive, although no client reads through it.
@@ -265,6 +272,11 @@ func (t *trail) checkSection(ref format.Ref, err error) {
 		return
 	}
 	t.checkListedAborts(found, ref)
+	for _, spacer := range found.spacers {
+		if spacer.partition == p.Partition {
+			t.skipped += max(spacer.end-max(spacer.base, p.Start, t.cleanTo), 0)
+		}
+	}
 	for _, chunk := range found.badChunks {
 		if chunk.partition == p.Partition {
 			lose(format.ErrDamaged, chunk.base, chunk.end)

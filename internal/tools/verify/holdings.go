@@ -137,13 +137,14 @@ func (c *laneAudit) checkPartition(r *round, p *format.PartitionState, root *for
 	if len(earlier) > 0 {
 		upTo = slices.MaxFunc(earlier, func(a, b suspicion) int { return cmp.Compare(a.upTo, b.upTo) }).upTo
 	}
+	trail := c.checkEvents(p, root, upTo)
 	if !c.counted[p.Partition] {
 		c.counted[p.Partition] = true
 		c.report.Partitions++
 		c.report.OpenParts += len(p.Parts.Open)
-		c.report.Events += p.End - p.Start
+		c.report.Events += p.End - p.Start - trail.skipped
 	}
-	r.found[s] = slices.Concat(r.found[s], c.checkEvents(p, root, upTo), c.checkSpills(p, earlier))
+	r.found[s] = slices.Concat(r.found[s], trail.suspicions, c.checkSpills(p, earlier))
 }
 
 func (c *laneAudit) checkHeld(r *round) {

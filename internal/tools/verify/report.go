@@ -20,7 +20,7 @@ const maxMissingNamed = 100
 type Report struct {
 	Lanes      int   `json:"lanes"`
 	Partitions int   `json:"partitions"`
-	Events     int64 `json:"events"` // retained, counting gaps
+	Events     int64 `json:"events"` // retained, counting markers and compaction's gaps
 	Objects    int   `json:"objects"`
 	Bytes      int64 `json:"bytes"`
 	// OpenParts counts each open transaction once for each of its partitions.
