@@ -14,7 +14,7 @@
 
 1. It examines the bucket, and refuses if a heartbeat has been written meanwhile. Up to here it has written nothing.
 2. It replaces the cluster's record with a fence. Running nodes stop, and others do not start. The fence names the cluster, so another run can go on from there.
-3. It seals each lane where the plan has it end, and takes the lane's next open record. If it loses either, or the catalog or a heartbeat has changed, it makes the plan anew, and seals again.
+3. It seals each lane where the plan has it end, and takes the lane's next open record. If it loses either, or the catalog or a heartbeat has changed, it makes the plan anew, and seals again. A seal that loses to a segment is followed by one twice as far ahead, or a busy owner would outrun every round.
 4. It writes the new cluster, and commits by a put-if-absent to a key that depends only on the old cluster.
 
 | between a run and a node | |
@@ -32,4 +32,4 @@
 **Cost.** Once `--yes` has begun to write, the old cluster is stopped for good: an interrupted run must be run again. The same goes for one whose second examination refuses. Three more requests for each lane.
 Offsets jump once more at a second run, as before. No format has changed, and a run of an earlier build is not kept apart from one of this build.
 
-**Tests.** `TestOfTwoRunsOnlyOneMakesACluster`, `TestWhatANodeCommitsDuringARecoveryIsKept`, `TestNoNodeCommitsOnceARecoveryWritesTheNewCluster`, `TestARunThatFindsANewHeartbeatWritesNothing` and `TestARunAfterOneThatWasInterruptedReportsWhatWasLost`.
+**Tests.** `TestNodesThatRunThroughARecoveryAcknowledgeNothingThatItLacks` has real nodes that cannot see the fence. `TestOfTwoRunsOnlyOneMakesACluster`, `TestWhatANodeCommitsDuringARecoveryIsKept`, `TestNoNodeCommitsOnceARecoveryWritesTheNewCluster`, `TestARunThatFindsANewHeartbeatWritesNothing` and `TestARunAfterOneThatWasInterruptedReportsWhatWasLost`.

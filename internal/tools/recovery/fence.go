@@ -119,8 +119,11 @@ func (w *writer) stopLanes(ctx context.Context) error {
 		if stirred, err := w.sealAll(ctx); !stirred || err != nil {
 			return err
 		}
-		// Nodes see the fence meanwhile, and stop deleting packs and changing the catalog.
-		sleep.For(ctx, 2*timing.Poll)
+		if alive, err := w.hasNewHeartbeat(ctx); err != nil {
+			return err
+		} else if alive { // nodes see the fence meanwhile, and stop deleting packs and changing the catalog
+			sleep.For(ctx, 2*timing.Poll)
+		}
 		again, err := Examine(ctx, w.bucket, w.Options)
 		if err != nil {
 			return err
@@ -164,15 +167,22 @@ func (p *Plan) findEnds(ctx context.Context) error {
 // seal takes the first slot that is not known to be committed, and the next epoch. It reports whether the lane has gone further.
 func (l *lane) seal(ctx context.Context, client store.Client) (further bool, err error) {
 	end := format.Position{Epoch: l.lastEpoch, Slot: l.committed[l.lastEpoch]}
-	key := format.SlotKey(l.id, end)
-	if result := claim(ctx, client, key, format.Seal{Lane: l.id, At: end}.Encode()); !result.Won {
-		segment, err := store.Decode(result, format.DecodeSegment)
-		if err := unlessUnusable(err); err != nil {
-			return false, format.InObject(key, err)
+	// An owner that is at work outruns a seal in its next slot, so each goes twice as far ahead.
+	for at, lead := end, format.Slot(1); ; at.Slot, lead = at.Slot+lead, 2*lead {
+		key := format.SlotKey(l.id, at)
+		result := claim(ctx, client, key, format.Seal{Lane: l.id, At: at}.Encode())
+		if result.Won {
+			break
 		}
-		further = err == nil && segment.Lane == l.id && segment.At == end
+		segment, err := store.Decode(result, format.DecodeSegment)
+		if err != nil && !unusable(err) {
+			return false, format.InObject(key, err)
+		} else if err != nil || segment.Lane != l.id || segment.At != at {
+			break
+		}
+		further = true
 	}
-	key = format.OpenKey(l.id, end.Epoch+1)
+	key := format.OpenKey(l.id, end.Epoch+1)
 	if result := claim(ctx, client, key, format.EncodeFence()); !result.Won {
 		open, err := store.Decode(result, format.DecodeOpen)
 		if err := unlessUnusable(err); err != nil {

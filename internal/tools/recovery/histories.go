@@ -136,10 +136,11 @@ func (n *lineage) isPutBack(ctx context.Context, source store.Client, mark, succ
 		return false, err
 	}
 	record, err := store.Decode(getVersion(ctx, source, own.Versions[0]), format.DecodeCluster)
-	if err != nil || record.Mark() != mark.Digits() {
+	_, fenced := record.Fences() // by a run that has found it put back, and was interrupted
+	if err != nil || !fenced && record.Mark() != mark.Digits() {
 		return false, unlessUnusable(err)
-	} else if own.Versions[0].Modified.After(deleted) {
-		return true, nil
+	} else if later := own.Versions[0].Modified.After(deleted); later || fenced {
+		return later, nil
 	}
 	theirs, err := n.history(ctx, successor.Stored(format.ClusterKey))
 	return own.Deleted.IsZero() && !theirs.Deleted.IsZero(), err

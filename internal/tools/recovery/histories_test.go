@@ -1,6 +1,7 @@
 package recovery
 
 import (
+	"context"
 	"errors"
 	"strings"
 	"sync"
@@ -106,7 +107,13 @@ func TestADrillThatWasDeletedIsNotRecoveredAgain(t *testing.T) {
 				own(t, live, false, "after", "the drill")
 				undo(t, replica, live)
 				time.Sleep(time.Second)
-				plan, _ := recovered(t, replica, Options{Versions: replica})
+				ctx, interrupt := context.WithCancel(t.Context())
+				defer interrupt()
+				plan, err := Examine(ctx, &watched{Bucket: replica, prefix: "segments/", before: interrupt}, Options{Versions: replica})
+				if must(t, err); plan.Apply(ctx) == nil {
+					t.Fatal("the run was not interrupted")
+				}
+				plan, _ = recovered(t, replica, Options{Versions: replica})
 				wantEnd(t, plan, 5)
 				plan, _ = recovered(t, replica, Options{Versions: replica})
 				wantEnd(t, plan, 5)

@@ -60,7 +60,5 @@ func (r *Report) include(earlier *Report) {
 }
 
 func union(names, others []string) []string {
-	names = append(names, others...)
-	slices.Sort(names)
-	return slices.Compact(names)
+	return append(names, slices.DeleteFunc(others, func(name string) bool { return slices.Contains(names, name) })...)
 }
