@@ -79,7 +79,13 @@ func (p *Plan) settleSecurity(ctx context.Context) error {
 			candidates = append(candidates, *change.Security)
 		}
 	}
-	candidates = slices.Concat(candidates, []format.Security{p.Security}, offered)
+	// Flags say nothing of subjects, which are matched as if a node had secured the cluster with them.
+	for _, flags := range append([]format.Security{p.Security}, offered...) {
+		flags.ExactSubjects = true
+		if change := p.catalog.Policy().SecuredBy(flags); change.Security != nil {
+			candidates = append(candidates, *change.Security)
+		}
+	}
 	if i := slices.IndexFunc(candidates, format.Security.Authenticates); i >= 0 {
 		if p.NoSecurity {
 			return errors.New(`--no-security does not apply: the cluster made clients log in, and a recovery never opens one; see "driftlog security --help"`)
@@ -235,10 +241,23 @@ func (p *Plan) topicChanges(t format.CatalogTopic) []format.CatalogChange {
 		}
 		create.Lanes, compacted = append(create.Lanes, l.lane), compacted || l.root.CleanTo() > 0
 	}
+	// One change makes each user's share of the partitions, which count against that user's quota.
+	changes, lanes, first := []format.CatalogChange{create}, create.Lanes, int32(len(create.Lanes))
+	for _, maker := range t.Makers {
+		first -= maker.Partitions
+	}
+	changes[0].Lanes = lanes[:first]
+	for _, maker := range t.Makers {
+		if first > 0 {
+			changes = append(changes, format.CatalogChange{Action: format.GrowTopic, Topic: t.ID, FirstIndex: first})
+		}
+		last := &changes[len(changes)-1]
+		last.Lanes, last.Maker, first = lanes[first:][:maker.Partitions], maker.User, first+maker.Partitions
+	}
 	if !compacted {
-		return []format.CatalogChange{create}
+		return changes
 	}
 	// The catalog learns that a topic's offsets may have gaps only from its having had this policy.
-	create.Overrides = map[string]string{"cleanup.policy": "compact"}
-	return []format.CatalogChange{create, {Action: format.ConfigureTopic, Topic: t.ID, Overrides: t.Overrides}}
+	changes[0].Overrides = map[string]string{"cleanup.policy": "compact"}
+	return append(changes, format.CatalogChange{Action: format.ConfigureTopic, Topic: t.ID, Overrides: t.Overrides})
 }

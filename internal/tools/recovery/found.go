@@ -22,7 +22,7 @@ func overtakenBy(winner format.Recovery) error {
 
 func reportKey(epoch format.Epoch) string { return format.SetAsidePrefix(epoch) + "report.json" }
 
-// foundOnRecord begins the new cluster's audit log with the recovery. The old one's stays where it is, with any holes that it has.
+// foundOnRecord has the recovery in the new cluster's audit log before it counts.
 func (w *writer) foundOnRecord(ctx context.Context) error {
 	log := audit.ForCommand(w.target)
 	defer log.Close()

@@ -45,8 +45,9 @@ type log struct {
 	kept     *format.Root
 	sections []format.Ref
 	// parts are those that were found from the offset scanned on, in order.
-	parts   []*txnPart
-	scanned int64
+	parts     []*txnPart
+	scanned   int64
+	producers format.ProducerTable
 	// transactional says that a header or a state speaks of parts in it.
 	transactional bool
 }

@@ -16,7 +16,8 @@
 //	horizon.go       up to when each log and shard is proven to lack nothing
 //	transactions.go  cuts the logs back until each transaction is whole or absent; scan.go finds their parts,
 //	                 unwitnessed.go judges those whose record is gone, and merged.go the states that cannot be cut
-//	skip.go          gives no lost offset to a new event
+//	skip.go          gives no lost offset to a new event, and retries.go no kept event a second one
+//	audit_log.go     carries the audit log over
 //	write.go         [Plan.Apply]; fence.go stops the old cluster first, and found.go commits the new one
 //	report.go        what people are told; rerun.go adds what an interrupted run did not get to say
 package recovery
@@ -91,6 +92,7 @@ type Plan struct {
 	shards       [format.Shards]shardHistory
 	// unprovenBases would matter only if the cluster's first transaction were in the lag.
 	unprovenBases []string
+	auditEnd      int64
 	// newest is the latest time that any object speaks of.
 	newest int64
 }
@@ -139,7 +141,8 @@ func examine(ctx context.Context, n lineage, mark format.Mark, opts Options) (*P
 	p.source, p.current = clientOf(n.view(), mark), clientOf(bucket, mark)
 	p.packs = newPacks(p.source)
 	steps := []func(context.Context) error{
-		p.listHeartbeats, p.readCatalog, p.readLanes, p.settleSecurity, p.findLogs, p.findEnds, p.readShards, p.settleTransactions, p.describe, p.recallReport,
+		p.listHeartbeats, p.readCatalog, p.readLanes, p.settleSecurity, p.findLogs, p.findEnds, p.findAuditEnd,
+		p.readShards, p.settleTransactions, p.findProducers, p.describe, p.recallReport,
 	}
 	for _, step := range steps {
 		if err := step(ctx); err != nil {

@@ -141,13 +141,15 @@ func (p *Plan) settleCommits(h *shardHistory) {
 		}
 		commits := g.final()
 		for _, partition := range slices.SortedFunc(maps.Keys(commits), format.Partition.Compare) {
-			commit, l := commits[partition], p.logs[partition]
-			if l == nil {
+			commit, topic, end := commits[partition], format.AuditTopic, p.auditEnd
+			if l := p.logs[partition]; l != nil {
+				topic, end = l.topic.Label(), l.cut
+			} else if partition != format.AuditPartition {
 				continue
 			}
-			if commit.Offset > l.cut {
-				p.Report.Commits = append(p.Report.Commits, Commit{name, l.topic.Label(), partition.Index, commit.Offset, l.cut})
-				commit.Offset = l.cut
+			if commit.Offset > end {
+				p.Report.Commits = append(p.Report.Commits, Commit{name, topic, partition.Index, commit.Offset, end})
+				commit.Offset = end
 			}
 			commit.LeaderEpoch = -1 // the old cluster's epochs mean nothing to the new one's clients
 			h.commits[name] = append(h.commits[name], commit)

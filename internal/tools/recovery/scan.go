@@ -10,19 +10,24 @@ import (
 	"driftlog/internal/log/part"
 )
 
-// scan finds a log's parts, from the first piece that was packed after a time.
-func (p *Plan) scan(ctx context.Context, l *log, since int64) error {
-	l.parts, l.scanned = nil, l.packed
-	if l.root != nil {
-		err := p.packs.leaves(ctx, l.root.Refs, l.logFrom(), func(page format.Ref) bool { return page.Stamp >= since }, func(ref format.Ref) error {
+// firstPackedSince is where the first piece begins that was packed after a time, or else the log's tail.
+func (p *Plan) firstPackedSince(ctx context.Context, l *log, since int64) (first int64, err error) {
+	if first = l.packed; l.root != nil {
+		err = p.packs.leaves(ctx, l.root.Refs, l.logFrom(), func(page format.Ref) bool { return page.Stamp >= since }, func(ref format.Ref) error {
 			if ref.Stamp >= since {
-				l.scanned = min(l.scanned, ref.Base)
+				first = min(first, ref.Base)
 			}
 			return nil
 		})
-		if err != nil {
-			return err
-		}
+	}
+	return first, err
+}
+
+// scan finds a log's parts, from the first piece that was packed after a time.
+func (p *Plan) scan(ctx context.Context, l *log, since int64) (err error) {
+	l.parts = nil
+	if l.scanned, err = p.firstPackedSince(ctx, l, since); err != nil {
+		return err
 	}
 	known := map[int64]bool{}
 	for _, s := range l.states {

@@ -47,7 +47,7 @@ func (p *Plan) Apply(ctx context.Context) error {
 	w := &writer{Plan: p, recovery: format.Recovery{Mark: p.mark.Successor(format.NewNonce())}}
 	w.target = clientOf(p.bucket, w.recovery.Mark)
 	steps := []func(context.Context) error{
-		w.claimEpoch, w.fence, w.stopLanes, w.setAside, w.undelete, w.skipProducerIDs, w.writeCatalog, w.writeLogs, w.writeLanes, w.foundOnRecord,
+		w.claimEpoch, w.fence, w.stopLanes, w.setAside, w.undelete, w.skipProducerIDs, w.writeCatalog, w.writeLogs, w.writeLanes, w.copyAuditLog, w.foundOnRecord,
 	}
 	for _, step := range steps {
 		if err := step(ctx); errors.Is(err, ErrOvertaken) {
@@ -130,8 +130,12 @@ func (w *writer) skipProducerIDs(ctx context.Context) error {
 	}
 	now := time.UnixMilli(max(w.newest, time.Now().UnixMilli()))
 	w.recovery.FirstIDBlock = max(newest, w.last.FirstIDBlock, catalog.BlockAt(now)) + skippedIDBlocks
-	claim := format.EncodeIDBlock(format.NewNonce(), format.Anybody)
-	return errors.Join(put(ctx, w.raw, format.IDBlockKey(w.recovery.FirstIDBlock), claim), put(ctx, w.raw, format.IDBlockCopyKey(w.recovery.FirstIDBlock), claim))
+	// A rival run may want the same block, and the nodes of one that has won may have it.
+	object := format.EncodeIDBlock(format.Nonce{}, format.Anybody)
+	if result := claim(ctx, w.raw, format.IDBlockKey(w.recovery.FirstIDBlock), object); !result.Won {
+		return result.Err
+	}
+	return put(ctx, w.raw, format.IDBlockCopyKey(w.recovery.FirstIDBlock), object)
 }
 
 func (w *writer) writeCatalog(ctx context.Context) error {
@@ -283,6 +287,9 @@ func (w *writer) checkpointOf(id format.LaneID) *format.Checkpoint {
 	for _, l := range w.order {
 		if root := w.histories[l.lane].Root(l.name); l.lane == id {
 			c.Partitions = append(c.Partitions, new(l.state(w.recovery.Epoch, root)))
+			if len(l.producers.Producers) > 0 {
+				c.Producers = append(c.Producers, l.producers)
+			}
 		} else if l.keepers[id] && len(root.Refs)+len(root.Base.Refs) > 0 {
 			// As after a move, this keeps the lane's packs until the partition no longer needs them.
 			history.Adopt(root)
@@ -302,7 +309,7 @@ func (w *writer) checkpointOf(id format.LaneID) *format.Checkpoint {
 	return c
 }
 
-// state has no producers, and leaves all aborts to the packs.
+// state leaves all aborts to the packs.
 func (l *log) state(epoch format.Epoch, root *format.Root) format.PartitionState {
 	s := format.PartitionState{
 		Partition: l.name, Start: l.start, End: l.end, PlacedIn: format.NoEpoch, AdoptedAt: l.end, EpochShift: l.leaderEpoch() - int32(epoch),
