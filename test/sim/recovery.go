@@ -40,7 +40,10 @@ func (r *replication) note(at time.Duration, key string, data []byte) {
 type RecoveryCoverage map[string]int
 
 // RecoveryPaths are its keys, but for copyRefused, which is too rare to count on.
-var RecoveryPaths = []string{copiesMade, eventsLost, cutForTransactions, markersAdded, commitsMovedBack, catalogCut, packsUndeleted, recoveryKilled, groupsErased}
+var RecoveryPaths = []string{
+	copiesMade, eventsLost, cutForTransactions, markersAdded, commitsMovedBack, catalogCut, packsUndeleted, recoveryKilled, groupsErased,
+	drillDeleted, bucketForked, packsTaken, rivalRuns, nodeWakes,
+}
 
 const (
 	copiesMade         = "a copy is recovered"
@@ -72,7 +75,7 @@ func RunRecovery(seed uint64, withTrash bool) (RecoveryCoverage, error) {
 		}
 		w.runFor(w.scenario.faultyFor)
 		for i := range uint64(CopiesPerSeed) {
-			c := &laggingCopy{world: w, random: rand.New(rand.NewPCG(seed, i)), reached: reached, number: i}
+			c := &laggingCopy{world: w, random: rand.New(rand.NewPCG(seed, i)), mishaps: rand.New(rand.NewPCG(seed, CopiesPerSeed+i)), reached: reached, seed: seed, number: i}
 			c.draw()
 			c.recoverAndJudge()
 		}
@@ -83,9 +86,9 @@ func RunRecovery(seed uint64, withTrash bool) (RecoveryCoverage, error) {
 // A laggingCopy is the bucket as another region had it at the moment of a disaster.
 type laggingCopy struct {
 	*world
-	random  *rand.Rand
-	reached RecoveryCoverage
-	number  uint64
+	random, mishaps *rand.Rand
+	reached         RecoveryCoverage
+	seed, number    uint64
 
 	// Of the objects whose keys contain slowKeys a share takes up to lag to arrive, and any other a fiftieth of that.
 	disaster, lag time.Duration
@@ -101,9 +104,9 @@ type laggingCopy struct {
 	current *driver.VersionedMemory
 	clock   time.Time
 	// late are the puts that had not arrived.
-	late    []objectChange
-	report  *recovery.Report
-	refused bool
+	late            []objectChange
+	report          *recovery.Report
+	refused, forked bool
 }
 
 func (c *laggingCopy) failf(text string, args ...any) {
@@ -119,16 +122,20 @@ func (c *laggingCopy) draw() {
 	c.share, c.slowKeys = pick(r, 0.01, 0.1, 1, 1), pick(r, "", "", "", "", "packs/", "checkpoints/", "catalog/", "epochs/", "segments/00000", "segments/00001", "/00000/", "/00001/")
 	c.deletes, c.current = r.IntN(2) == 0, driver.NewVersionedMemory(func() time.Time { return c.clock })
 	c.versioned = c.deletes && r.IntN(2) == 0
+	var founding []objectChange
 	if r.IntN(4) > 0 {
 		marker := format.EncodeMark(format.Nonce{byte(c.number), 1})
-		c.mark = format.MarkIn(marker)
-		c.arrive(format.MarkKey, marker)
+		c.mark, founding = format.MarkIn(marker), []objectChange{{key: format.MarkKey, data: marker}}
 	}
-	c.arrive(format.ClusterKey, format.Cluster{ID: c.mark.NewID()}.Encode())
+	founding = append(founding, objectChange{key: format.ClusterKey, data: format.Cluster{ID: c.mark.NewID()}.Encode()})
 	if c.maxLag = recovery.DefaultMaxLag; c.lag == 0 && r.IntN(2) == 0 {
 		c.maxLag = 0
 	}
 	dating := r.IntN(3) // an object has the original's date, that of its arrival, or that of a later copy
+	c.drawPast(founding, dating < 2)
+	for _, o := range founding {
+		c.arrive(o.key, o.data)
+	}
 	for _, change := range c.copies.changes {
 		delay := time.Duration(r.Float64() * float64(c.lag))
 		if !strings.Contains(change.key, c.slowKeys) || r.Float64() >= c.share {
@@ -146,7 +153,7 @@ func (c *laggingCopy) draw() {
 	c.late = append(c.late, objectChange{key: format.ClusterKey, data: format.Cluster{ID: c.mark.NewID()}.Encode()})
 	c.clock = clockZero.Add([]time.Duration{c.disaster, c.disaster, c.disaster + time.Hour}[dating] + time.Second)
 	if c.versioned && r.IntN(2) == 0 {
-		c.deleteByMistake(pick(r, 0.05, 0.5, 1))
+		c.deleteByMistake(pick(r, 0.05, 0.5, 1), r)
 	}
 }
 
@@ -156,14 +163,6 @@ func (c *laggingCopy) arrive(key string, data []byte) {
 		return
 	}
 	_ = c.current.Put(background, key, [][]byte{data})
-}
-
-func (c *laggingCopy) deleteByMistake(share float64) {
-	for _, key := range slices.Sorted(maps.Keys(contents(c.current))) {
-		if c.random.Float64() < share {
-			c.arrive(key, nil)
-		}
-	}
 }
 
 func contents(bucket store.Bucket) map[string]string {
@@ -197,15 +196,21 @@ func (m *mortal) Put(ctx context.Context, key string, body [][]byte) error {
 
 func (m *mortal) Delete(context.Context, []string) error { m.deleted.Store(true); return nil }
 
+func (c *laggingCopy) options() recovery.Options {
+	options := recovery.Options{MaxLag: c.maxLag, ReuseOffsets: c.reusesOffsets()}
+	if c.versioned {
+		options.Versions = c.current
+	}
+	return options
+}
+
 // run returns nil if it was killed, or has refused the copy.
 func (c *laggingCopy) run(writes int64, apply bool) *recovery.Report {
 	ctx, kill := context.WithCancel(background)
 	defer kill()
-	bucket, options := &mortal{Bucket: c.current, kill: kill}, recovery.Options{MaxLag: c.maxLag, ReuseOffsets: c.reusesOffsets()}
-	if bucket.writesLeft.Store(writes); c.versioned {
-		options.Versions = c.current
-	}
-	plan, err := recovery.Examine(ctx, bucket, options)
+	bucket := &mortal{Bucket: c.current, kill: kill}
+	bucket.writesLeft.Store(writes)
+	plan, err := recovery.Examine(ctx, bucket, c.options())
 	if err == nil && apply {
 		err = plan.Apply(ctx)
 	}
@@ -237,14 +242,21 @@ func (c *laggingCopy) recoverAndJudge() {
 	if c.report = c.run(0, false); c.report == nil && !c.refused || !maps.Equal(before, contents(c.current)) {
 		c.failf("a dry run has written to the bucket")
 	}
+	if !c.refused {
+		c.judgeFork()
+		c.expirePacks()
+		before = contents(c.current)
+	}
 	if c.note(copyRefused, c.refused); c.refused {
 		return
 	}
-	if c.random.IntN(3) == 0 {
-		c.note(recoveryKilled, c.run(c.random.Int64N(24), true) == nil)
-	}
-	if c.run(1<<62, true); c.random.IntN(4) == 0 {
-		c.run(1<<62, true) // by mistake, which must cost nothing
+	if !c.recoverBesideOthers() {
+		if c.random.IntN(3) == 0 {
+			c.note(recoveryKilled, c.run(c.random.Int64N(24)+24*c.mishaps.Int64N(3), true) == nil)
+		}
+		if c.judgeReport(c.run(1<<62, true)); c.random.IntN(4) == 0 {
+			c.judgeReport(c.run(1<<62, true)) // by mistake, which must cost nothing
+		}
 	}
 	after := contents(c.current)
 	for key, data := range before {
