@@ -21,6 +21,7 @@ which finds a fork whose new open record has not arrived. If neither of two such
 A deleted recovery is a drill if the record of the cluster before it has been put back, or if another recovery followed. No later recovery takes a drill's epochs.
 
 The seeded test of random copies then found a hole in this fix. A run that was interrupted had replaced the record that was put back with its fence, so the next run took the drill for real. A fence from after the deletion now counts too.
+It also found that a second recovery took a given-up history's packs for lanes of the recovered cluster, and so for a sign of a short catalog. Packs from before a recovery no longer count lanes.
 
 **What is left.** A copy that gets no deletes keeps the history that was given up as current objects. It is refused if one of that history's segments or checkpoints is read.
 It is not noticed if the new history has overwritten all of those segments, and only a pack or a catalog slot is left.

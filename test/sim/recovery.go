@@ -103,6 +103,8 @@ type laggingCopy struct {
 	// current dates each change by clock.
 	current *driver.VersionedMemory
 	clock   time.Time
+	// before is what the copy held when the recovery began to write.
+	before map[string]string
 	// late are the puts that had not arrived.
 	late            []objectChange
 	report          *recovery.Report
@@ -238,14 +240,14 @@ func (c *laggingCopy) recoverAndJudge() {
 	if !slices.ContainsFunc(c.copies.changes, func(o objectChange) bool { return o.key == format.CatalogKey(0) && o.at <= c.disaster }) {
 		return
 	}
-	before := contents(c.current)
-	if c.report = c.run(0, false); c.report == nil && !c.refused || !maps.Equal(before, contents(c.current)) {
+	c.before = contents(c.current)
+	if c.report = c.run(0, false); c.report == nil && !c.refused || !maps.Equal(c.before, contents(c.current)) {
 		c.failf("a dry run has written to the bucket")
 	}
 	if !c.refused {
 		c.judgeFork()
 		c.expirePacks()
-		before = contents(c.current)
+		c.before = contents(c.current)
 	}
 	if c.note(copyRefused, c.refused); c.refused {
 		return
@@ -259,7 +261,7 @@ func (c *laggingCopy) recoverAndJudge() {
 		}
 	}
 	after := contents(c.current)
-	for key, data := range before {
+	for key, data := range c.before {
 		if after[key] != data && key != format.ClusterKey {
 			c.failf("%s has changed", key)
 		}

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"context"
 	"errors"
 	"maps"
 	"math/rand/v2"
@@ -35,9 +36,11 @@ func (c *laggingCopy) drawPast(founding []objectChange, hasDates bool) {
 	switch past := c.mishaps.IntN(2); {
 	case past == 0:
 		c.fill(founding, 0, c.disaster/4, nil)
-		if plan, err := recovery.Examine(background, c.current, c.options()); err == nil {
+		bucket := &closable{Bucket: c.current}
+		if plan, err := recovery.Examine(background, bucket, c.options()); err == nil {
 			c.note(drillDeleted, plan.Apply(background) == nil)
 		}
+		bucket.close()
 	case hasDates && c.hasHistory():
 		// The run's whole length stands for the history that was given up. It has the same keys, other owners, and goes further.
 		c.forked = true
@@ -52,6 +55,39 @@ func (c *laggingCopy) drawPast(founding []objectChange, hasDates bool) {
 	c.clock = c.clock.Add(time.Minute)
 	c.deleteByMistake(1, c.mishaps)
 	c.clock = clockZero
+}
+
+// A closable bucket takes no write once it is closed. The twin of a put may get a core only after its run has ended.
+type closable struct {
+	store.Bucket
+	mu     sync.Mutex
+	closed bool
+}
+
+func (b *closable) close() {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.closed = true
+}
+
+func (b *closable) unlessClosed(write func() error) error {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if b.closed {
+		return context.Canceled
+	}
+	return write()
+}
+
+func (b *closable) Put(ctx context.Context, key string, body [][]byte) error {
+	return b.unlessClosed(func() error { return b.Bucket.Put(ctx, key, body) })
+}
+
+func (b *closable) PutIfAbsent(ctx context.Context, key string, body [][]byte) error {
+	if err := store.AwaitRelease(ctx); err != nil {
+		return err
+	}
+	return b.unlessClosed(func() error { return b.Bucket.PutIfAbsent(ctx, key, body) })
 }
 
 // fill puts the objects from after one time up to another, with no lag and no deletes. It leaves out heartbeats, which would have a run refused.
@@ -83,7 +119,7 @@ func (c *laggingCopy) judgeFork() {
 
 // expirePacks lets time pass, and takes some of the packs whose topics' retention has passed. That must cost no later event.
 func (c *laggingCopy) expirePacks() {
-	if c.versioned || c.mishaps.IntN(3) > 0 {
+	if c.versioned || c.lag > 0 && c.mishaps.IntN(3) > 0 {
 		return
 	}
 	client := driver.NewDriver(c.current, driver.DriverOptions{})
@@ -108,7 +144,8 @@ func (c *laggingCopy) expirePacks() {
 	}
 	before := c.report
 	_ = c.current.Delete(background, expired)
-	if c.report = c.run(0, false); c.refused {
+	// Under a lag, a pack may have arrived without the record that would say how old it was.
+	if c.report = c.run(0, false); c.refused || c.lag > 0 {
 		return
 	}
 	for i, p := range c.report.Partitions {
@@ -125,6 +162,7 @@ func (c *laggingCopy) recoverBesideOthers() bool {
 		plan, until := examine(), min(c.disaster+time.Duration(c.mishaps.IntN(3000))*ms, c.now)
 		c.clock = c.clock.Add(until - c.disaster)
 		c.fill(nil, c.disaster, until, nil)
+		c.before = contents(c.current)
 		if err := plan.Apply(background); err != nil {
 			c.failf("it fails beside nodes that write until %v: %v", until, err)
 		}

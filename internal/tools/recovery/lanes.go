@@ -89,22 +89,35 @@ type sighting struct {
 	initial, last bool
 }
 
-func (p *Plan) readLanes(ctx context.Context) error {
+// countLanes finds those that were made after the catalog's end too.
+func (p *Plan) countLanes(ctx context.Context) (int, error) {
 	count := p.catalog.Lanes()
 	for _, folder := range []string{"epochs/", "segments/", "checkpoints/", "packs/"} {
-		for more := true; more; {
-			listed, err := listPage(ctx, p.source, folder+"0", fmt.Sprintf("%s%05d/", folder, count), 1)
+		for {
+			request := store.Request{Op: store.List, Class: store.Live, Key: folder + "0", After: fmt.Sprintf("%s%05d/", folder, count), Limit: 1}
+			found, err := store.FirstWanted(ctx, p.source, request, store.Do(ctx, p.source, request), func(key string) bool {
+				pack, isPack := format.ParsePackKey(key)
+				return !isPack || pack.Epoch >= p.last.Epoch // an earlier cluster's says nothing of this one's lanes
+			})
 			if err != nil {
-				return err
+				return 0, err
+			} else if found == nil {
+				break
 			}
 			var id int
-			if more = len(listed) > 0; more {
-				_, stray := fmt.Sscanf(strings.TrimPrefix(listed[0].Key, folder), "%d/", &id)
-				if more = stray == nil && id >= count && id < format.MaxLanes; more {
-					count = id + 1
-				}
+			if _, stray := fmt.Sscanf(strings.TrimPrefix(found.Key, folder), "%d/", &id); stray != nil || id < count || id >= format.MaxLanes {
+				break
 			}
+			count = id + 1
 		}
+	}
+	return count, nil
+}
+
+func (p *Plan) readLanes(ctx context.Context) error {
+	count, err := p.countLanes(ctx)
+	if err != nil {
+		return err
 	}
 	p.addLanes(count)
 	if err := each(p.lanes, lanesAtOnce, func(_ int, l *lane) error { return l.read(ctx, p.MaxLag.Milliseconds()+historyMargin) }); err != nil {
