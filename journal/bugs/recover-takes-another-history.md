@@ -18,12 +18,21 @@
 
 **Fix.** An open record is written once, so two different versions of one prove that nodes ran on a restored bucket. Each segment and checkpoint is also held against its epoch's nonce and closing seal,
 which finds a fork whose new open record has not arrived. If neither of two such objects has been deleted, the copy is refused. A deleted pack that a whole chain does not announce is not used.
-A deleted recovery is a drill if the record of the cluster before it has been put back, or if another recovery followed. No later recovery takes a drill's epochs.
+A deleted recovery is a drill if the record of the cluster before it has been put back, or if another recovery has claimed its place. No later recovery takes a drill's epochs.
 
 The seeded test of random copies then found a hole in this fix. A run that was interrupted had replaced the record that was put back with its fence, so the next run took the drill for real. A fence from after the deletion now counts too.
 It also found that a second recovery took a given-up history's packs for lanes of the recovered cluster, and so for a sign of a short catalog. Packs from before a recovery no longer count lanes.
 
-**What is left.** A copy that gets no deletes keeps the history that was given up as current objects. It is refused if one of that history's segments or checkpoints is read.
+An independent test of the fix found four more.
+
+| | |
+|---|---|
+| A real recovery was taken for a drill once a rebuild had followed it, and its packs were hidden. The fix had gone by "deleted before another was made". | It goes by the claims' keys, and no date. |
+| On versitygw every deleted recovery was a drill. That store swaps the dates of a deleted object and its marker. | A marker that is older than its object trades dates with it. |
+| A sync that deletes last left a given-up history's catalog slots in sight, and a topic's deletion was made again. | After a fork, no deleted slot from before it is used, unless the whole catalog is deleted. |
+| `aws s3 sync --delete` leaves a drill's fence, which has the size of the record. | `recover` refuses, and names the object to copy. |
+
+**What is left.** A bucket that was emptied, and in which a restarted node has founded an empty cluster, is not rebuilt. A copy that gets no deletes keeps the history that was given up as current objects. It is refused if one of that history's segments or checkpoints is read.
 It is not noticed if the new history has overwritten all of those segments, and only a pack or a catalog slot is left.
 
 **Cost.** With versioning, a listing of all open records, and a get for each version of one that has several. Two more gets for each epoch in the lag.

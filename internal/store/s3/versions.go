@@ -39,6 +39,9 @@ func (b *Bucket) ListVersions(ctx context.Context, prefix, after string) (keys [
 			}
 			if len(keys) > 0 && key == after {
 				last, object := &keys[len(keys)-1], store.Object{Key: key, Size: aws.ToInt64(v.Size), Modified: aws.ToTime(v.LastModified)}
+				if len(last.Versions) == 0 && !last.Deleted.IsZero() && last.Deleted.Before(object.Modified) { // versitygw gives each the other's date
+					last.Deleted, object.Modified = object.Modified, last.Deleted
+				}
 				last.Versions = append(last.Versions, store.Version{Object: object, ID: aws.ToString(v.VersionId)})
 			}
 		}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -29,6 +30,8 @@ type lineage struct {
 	drills map[string]format.Epoch
 	// forkedBy is zero if there has been no fork.
 	forkedBy time.Time
+	// hasCatalog says that the bucket has not been emptied since.
+	hasCatalog bool
 }
 
 // view shows the bucket with those objects.
@@ -49,6 +52,10 @@ func (n lineage) has(h store.KeyHistory) bool {
 		if key == record || isPack && pack.Epoch/format.RecoveryEpochs == epoch/format.RecoveryEpochs {
 			return false
 		}
+	}
+	// A sync may delete only after it has copied. Nodes delete no slot of the catalog, so one from before the fork that is gone was given up.
+	if n.hasCatalog && strings.Contains(key, "catalog") && !h.Versions[0].Modified.After(n.forkedBy) {
+		return false
 	}
 	return h.Deleted.After(n.forkedBy)
 }
@@ -99,6 +106,7 @@ func (n *lineage) findDrills(ctx context.Context) error {
 		return err
 	}
 	drills, earlier := map[string]format.Epoch{}, []format.Mark{format.MarkIn(founding)}
+	var reached format.Epoch
 	for _, h := range slices.Backward(records) { // the oldest first
 		if !format.IsRecoveryKey(h.Versions[0].Key) {
 			continue
@@ -107,13 +115,12 @@ func (n *lineage) findDrills(ctx context.Context) error {
 		if err != nil {
 			return format.InObject(h.Versions[0].Key, err)
 		}
-		// One that was deleted before another was made is not what the bucket went on with.
-		drill := !h.Deleted.IsZero() && slices.ContainsFunc(records, func(other store.KeyHistory) bool {
-			return other.Versions[0].Modified.After(h.Deleted)
-		})
+		deleted := !h.Deleted.IsZero()
+		// The claim on a cluster's successor comes first, and has the last run that won it. That run has passed over any lower epoch.
+		drill := deleted && record.Epoch < reached
 		for _, mark := range earlier {
-			if !h.Deleted.IsZero() && !drill && err == nil {
-				drill, err = n.isPutBack(ctx, source, mark, record.Mark, h.Deleted)
+			if deleted && !drill && err == nil && mark != record.Mark {
+				drill, err = n.isPutBack(ctx, source, mark, record.Mark, h)
 			}
 		}
 		if err != nil {
@@ -121,29 +128,40 @@ func (n *lineage) findDrills(ctx context.Context) error {
 		} else if drill {
 			drills[h.Versions[0].Key] = record.Epoch
 		} else {
-			earlier = append(earlier, record.Mark)
+			earlier, reached = append(earlier, record.Mark), max(reached, record.Epoch)
 		}
 	}
 	n.drills = drills
 	return nil
 }
 
-// isPutBack reports whether a cluster's record has taken the place of a successor's, whose recovery's record was deleted at some time.
-// A recovery leaves a fence in place of the first. A late copy may undo that, but deletes nothing of the successor.
-func (n *lineage) isPutBack(ctx context.Context, source store.Client, mark, successor format.Mark, deleted time.Time) (bool, error) {
-	own, err := n.history(ctx, mark.Stored(format.ClusterKey))
+// isPutBack reports whether a cluster has taken the place of a successor, whose recovery's record has been deleted.
+// A recovery leaves a fence in place of the first one's record. A late copy may undo that, but deletes nothing of the successor.
+func (n *lineage) isPutBack(ctx context.Context, source store.Client, mark, successor format.Mark, recovery store.KeyHistory) (bool, error) {
+	key := mark.Stored(format.ClusterKey)
+	own, err := n.history(ctx, key)
 	if len(own.Versions) == 0 || err != nil {
 		return false, err
 	}
 	record, err := store.Decode(getVersion(ctx, source, own.Versions[0]), format.DecodeCluster)
-	_, fenced := record.Fences() // by a run that has found it put back, and was interrupted
-	if err != nil || !fenced && record.Mark() != mark.Digits() {
+	if err != nil {
 		return false, unlessUnusable(err)
-	} else if later := own.Versions[0].Modified.After(deleted); later || fenced {
-		return later, nil
+	}
+	genuine := record.Mark() == mark.Digits()
+	// A later fence is that of a run which has found the record put back, and was interrupted.
+	if _, fenced := record.Fences(); (genuine || fenced) && own.Versions[0].Modified.After(recovery.Deleted) {
+		return true, nil
 	}
 	theirs, err := n.history(ctx, successor.Stored(format.ClusterKey))
-	return own.Deleted.IsZero() && !theirs.Deleted.IsZero(), err
+	if replaced := own.Deleted.IsZero() && !theirs.Deleted.IsZero(); err != nil || !replaced || genuine {
+		return replaced, err
+	}
+	milestones, err := list(ctx, clientOf(n.bucket, mark), format.MilestonesPrefix, "")
+	if slices.ContainsFunc(milestones, func(o store.Object) bool { return o.Modified.After(recovery.Versions[0].Modified) }) {
+		return false, fmt.Errorf("an earlier recovery has been deleted and the cluster before it has gone on, but %s is still that recovery's fence, "+
+			"which a sync takes for up to date: copy the original's %[1]s in", key)
+	}
+	return false, err
 }
 
 // findFork looks for open records that have been written twice. There was a fork between each pair, so the last is over by the first rewrite after all the earlier writes.
@@ -199,7 +217,7 @@ func (n *lineage) forkAt(ctx context.Context, mark format.Mark, at time.Time) (b
 	if err != nil || !at.After(n.forkedBy) || !first.Deleted.IsZero() && !first.Deleted.After(at) {
 		return false, err
 	}
-	n.forkedBy = at
+	n.forkedBy, n.hasCatalog = at, first.Deleted.IsZero()
 	return true, nil
 }
 

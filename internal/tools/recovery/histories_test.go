@@ -201,3 +201,50 @@ func TestACopyThatHoldsTwoHistoriesIsRefused(t *testing.T) {
 		}
 	})
 }
+
+func TestARecoveryThatARebuildHasFollowedIsNoDrill(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		bucket := driver.NewVersionedMemory(time.Now)
+		fill(t, bucket, foundedBucket(t))
+		for _, deleted := range []string{"none", "", "packs/", ""} {
+			time.Sleep(time.Second)
+			deleteAll(t, bucket, deleted)
+			time.Sleep(time.Second)
+			plan, _ := recovered(t, bucket, Options{MaxLag: DefaultMaxLag, Versions: bucket})
+			if wantEnd(t, plan, 3); plan.Report.Drills > 0 {
+				t.Errorf("without %q: %+v", deleted, plan.Report)
+			}
+		}
+	})
+}
+
+func TestADrillWhoseFenceASyncHasLeftIsRefused(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		live, replica := foundedBucket(t), driver.NewVersionedMemory(time.Now)
+		fill(t, replica, live)
+		recovered(t, replica, Options{Versions: replica})
+		reached := format.Position{Slot: 1}
+		must(t, live.Put(t.Context(), format.MilestoneKey(0, reached), [][]byte{format.EncodeMilestone(0, reached)}))
+		fill(t, replica, live, format.ClusterKey)
+		deleteAll(t, replica, "recover", "set-aside/")
+		if _, err := Examine(t.Context(), replica, Options{Versions: replica}); err == nil || !strings.Contains(err.Error(), "fence") {
+			t.Errorf("got %v", err)
+		}
+	})
+}
+
+func TestADeletionThatWasGivenUpIsNotMadeAgainThoughASyncDeletesLast(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		backup, replica := foundedBucket(t), driver.NewVersionedMemory(time.Now)
+		fill(t, replica, backup)
+		own(t, replica, false)
+		slot := format.CatalogSlot{Slot: 2, Lanes: 1, Changes: []format.CatalogChange{{Action: format.DeleteTopic, Topic: 1}}}
+		must(t, replica.Put(t.Context(), format.CatalogKey(2), [][]byte{slot.Encode()}))
+		own(t, backup, false, "paid")
+		fill(t, replica, backup)
+		deleteAll(t, replica, format.CatalogKey(2))
+		if plan, _ := recovered(t, replica, Options{Versions: replica}); len(plan.Report.Partitions) != 1 {
+			t.Errorf("the report is %+v", plan.Report)
+		}
+	})
+}
