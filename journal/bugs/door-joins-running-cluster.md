@@ -15,4 +15,6 @@ Their events were acknowledged, and were not in production.
 
 **Test.** `TestAnotherClusterGetsNoClientsHoweverLongOursIsSilent` replaces the test that pinned the old rule.
 
+Two tests of recoveries had relied on the old rule, and CI found one. They now restart their doors, as the manual says, and assert what they did.
+
 **Cost.** After a recovery, or when a bucket is emptied for a new cluster, doors must be restarted. A door logs that, and the steps of a recovery now say so.

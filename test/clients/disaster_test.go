@@ -97,6 +97,7 @@ func outliveDisaster(t *testing.T, client Client, throughDoor bool) {
 	r.must(other[0].Wait())
 	consumed, produced := len(consumer.all(Failure)), len(producer.all(Failure))
 	r.must(node.Restart(r.ctx))
+	r.restartDoors()
 	send("later", lostEvents)
 	time.Sleep(25 * time.Second)
 

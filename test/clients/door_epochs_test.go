@@ -91,6 +91,7 @@ func TestARecoveryRaisesADoorsLeaderEpochAndATopicCanStillBeMadeAgain(t *testing
 		t.Fatalf("%v: %s", err, said)
 	}
 	r.must(node.Restart(r.ctx))
+	r.restartDoors()
 	r.appendKeys("old", 3)
 	if after := atDoor(); after <= before {
 		t.Errorf("the epoch was %d, and is %d", before, after)

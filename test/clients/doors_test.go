@@ -35,6 +35,13 @@ func (r *rig) seeds() []string {
 	return r.brokers
 }
 
+// restartDoors is a step of a recovery, since a door keeps to its first cluster.
+func (r *rig) restartDoors() {
+	for _, door := range r.cluster.Doors() {
+		r.must(door.Restart(r.ctx))
+	}
+}
+
 // shows is [known.Shows] for a bug that only direct clients may meet.
 func (r *rig) shows(name, format string, args ...any) {
 	r.Helper()
