@@ -253,16 +253,19 @@ test-upgrade: $(FIRST_DRIFTLOG) $(OUTDATED_DRIFTLOG) $(UNVETTED_DRIFTLOG) $(OLD_
 CASES := $(CURDIR)/.cache/cases
 
 # The scripts reach no registry, so what they need is fetched here.
-$(CASES)/installed: test/cases/requirements.txt test/cases/pom.xml
+$(CASES)/installed: test/cases/requirements.txt test/cases/pom.xml test/clients/drivers/node/package-lock.json
 	rm -rf $(@D) && python3 -m venv $(@D)
 	$(@D)/bin/pip install --quiet --disable-pip-version-check --requirement test/cases/requirements.txt
 	mvn --batch-mode --quiet --file test/cases/pom.xml dependency:copy-dependencies -DoutputDirectory=$(@D)/jars
-	cd $(@D) && go mod init reader && go get github.com/IBM/sarama@v1.62.0
+	cd $(@D) && go mod init reader && go get github.com/IBM/sarama@v1.62.0 github.com/twmb/franz-go/pkg/kgo@v1.22.4
+	cp test/clients/drivers/node/package*.json $(@D) && cd $(@D) && npm ci --ignore-scripts --no-audit --no-fund --loglevel error
 	touch $@
 
 .PHONY: cases
-cases: build $(CASES)/installed $(KAFKA_LIBS) $(OLD_DRIFTLOG) ## Show the open bugs that have only a script, or those that match RUN (needs root, Java 17, Maven, Python, Node.js, nft, tc)
-	PATH="$(CASES)/bin:$$PATH" BINARY=$(CURDIR)/driftlog OLD_BINARY=$(OLD_DRIFTLOG) KAFKA_LIBS=$(abspath $(KAFKA_LIBS)) KAFKA_APPS=$(CASES)/jars \
+cases: build $(CASES)/installed $(KAFKA_LIBS) ## Show the open bugs that have only a script, or those that match RUN (needs root, Java 17, Maven, Python, Node.js, micromamba, nft, tc)
+	@$(MAKE) --no-print-directory --silent $(CONDA)/installed $(VERSITYGW)
+	PATH="$(CASES)/bin:$$PATH" BINARY=$(CURDIR)/driftlog KAFKA_LIBS=$(abspath $(KAFKA_LIBS)) KAFKA_APPS=$(CASES)/jars \
+		NODE_PATH=$(CASES)/node_modules MINIO=$(CONDA)/bin/minio VERSITYGW=$(VERSITYGW) \
 		go test -C test/cases -tags cases -count 1 -parallel $$((1 + $(CORES) / 2)) -timeout 3h -run '/($(value RUN))'
 
 .PHONY: test-zombies
