@@ -15,16 +15,16 @@ func TestAMemberWhoseConnectionIsTooOldForItsCommitKeepsItsPartitions(t *testing
 	mayGoBack := func(c Client) bool { return c.Name != "kafka-go" } // which has one connection for each generation
 	forEachClient(t, mayGoBack, func(t *testing.T, client Client) {
 		r := newRig(t, 1, func(r *rig) { r.firstNodes = 1 })
-		consumer := r.startConsumer(client, nil)
+		consumer, gzip := r.startConsumer(client, nil), Settings{"compression.type": "gzip"} // which every client reads
 		r.waitForEqualShares(consumer)
-		r.waitToRead(r.produce(FranzGo, loadOf("early", 10), nil), consumer)
+		r.waitToRead(r.produce(FranzGo, loadOf("early", 10), gzip), consumer)
 		r.waitFor("the group to commit everything", r.committedToEnd)
 		changesBefore := len(consumer.all(Assigned, Revoked))
 
 		r.commitAsItsMember(10)
-		r.waitToRead(r.produce(FranzGo, loadOf("later", 10), nil), consumer)
+		r.waitToRead(r.produce(FranzGo, loadOf("later", 10), gzip), consumer)
 		r.waitFor("the group to commit everything", r.committedToEnd)
-		r.waitToRead(r.produce(FranzGo, loadOf("last", 10), nil), consumer)
+		r.waitToRead(r.produce(FranzGo, loadOf("last", 10), gzip), consumer)
 		if changes := consumer.all(Assigned, Revoked)[changesBefore:]; len(changes) > 0 {
 			t.Errorf("the member saw a rebalance: %+v", changes)
 		}
