@@ -263,9 +263,9 @@ $(CASES)/installed: test/cases/requirements.txt test/cases/pom.xml test/clients/
 
 .PHONY: cases
 cases: build $(CASES)/installed $(KAFKA_LIBS) ## Show the open bugs that have only a script, or those that match RUN (needs root, Java 17, Maven, Python, Node.js, micromamba, nft, tc)
-	@$(MAKE) --no-print-directory --silent $(CONDA)/installed $(VERSITYGW)
+	@$(MAKE) --no-print-directory --silent $(CONDA)/installed
 	PATH="$(CASES)/bin:$$PATH" BINARY=$(CURDIR)/driftlog KAFKA_LIBS=$(abspath $(KAFKA_LIBS)) KAFKA_APPS=$(CASES)/jars \
-		NODE_PATH=$(CASES)/node_modules MINIO=$(CONDA)/bin/minio VERSITYGW=$(VERSITYGW) \
+		NODE_PATH=$(CASES)/node_modules MINIO=$(CONDA)/bin/minio \
 		go test -C test/cases -tags cases -count 1 -parallel $$((1 + $(CORES) / 2)) -timeout 3h -run '/($(value RUN))'
 
 .PHONY: test-zombies

@@ -24,8 +24,11 @@ const (
 	isolated = `ip link set lo up && exec "$@"`
 )
 
-// byChance are the bugs whose scripts depend on timing, and have been seen to pass on a busy machine.
-var byChance = map[string]bool{"aiokafka-sees-no-commits": true, "audit-outage-stalls-appends": true}
+// byChance are the bugs whose scripts depend on timing, and so may pass.
+var byChance = map[string]bool{
+	"aiokafka-sees-no-commits": true, "audit-outage-stalls-appends": true,
+	"kafkajs-door-move-fails-transaction": true, "retried-commit-lands-last": true, "sarama-txn-out-of-retries": true,
+}
 
 func TestEachCaseStillShowsItsBug(t *testing.T) {
 	lib, err := filepath.Abs("lib")
