@@ -342,4 +342,89 @@ T transactions, H a hang, S security, M memory, P a promise of time, and C a tes
 | [mark-in-the-first-slot](mark-in-the-first-slot.md) | A new cluster could be left with a catalog that no node reads |
 | [refused-after-a-reset](refused-after-a-reset.md) | Behind a door, a cut between nodes cost franz-go 8 to 16 s |
 | [fallen-into-the-packs](fallen-into-the-packs.md) | Live readers at an overloaded member were over 2 s late |
-| [ready-between-silences](ready-between-silences.md) | A node whose large puts failed was ready between silences (open) |
+| [ready-between-silences](ready-between-silences.md) | A node whose large puts failed was ready between silences |
+| [aborted-after-the-trim](aborted-after-the-trim.md) | A group was out of range though it had missed only a transaction that was then aborted |
+| [acks-into-emptied-bucket](acks-into-emptied-bucket.md) | For a few seconds after its bucket is emptied, a node acknowledges appends that no node can read from the bucket (open) |
+| [acl-filters-stall-appends](acl-filters-stall-appends.md) | A request that deletes thousands of ACLs, of tens of thousands, stalls a small node's appends and fetches for many seconds (open) |
+| [aiokafka-sees-no-commits](aiokafka-sees-no-commits.md) | aiokafka's admin client is told that a group has no commits, with no error, if it asks while the group's coordinator is being replaced (open) |
+| [audit-ignores-from-time](audit-ignores-from-time.md) | `driftlog audit --from @TIME` printed the whole log |
+| [audit-log-flood](audit-log-flood.md) | A user who may only read in a group can grow the audit log without bound, by committing an offset to and fro (open) |
+| [audit-outage-stalls-appends](audit-outage-stalls-appends.md) | While the store fails requests under `audit/`, large `group seek` commands hold up other clients' appends for seconds (open) |
+| [avro-schemas-refused](avro-schemas-refused.md) | Sound Avro values do not decode if their schema has a harmless flaw that registries accept, such as a default of the wrong type (open) |
+| [catalog-tail-lost](catalog-tail-lost.md) | If the catalog's last slot and its copy are both lost while no node runs, that change is undone and nothing says so, even if it was a revocation (open) |
+| [certificate-passes-max-connections](certificate-passes-max-connections.md) | A user who logs in by certificate can keep more connections than its `max_connections`, if they ask only for ApiVersions (open) |
+| [checkpoint-never-loads](checkpoint-never-loads.md) | A node whose link to the store needs over 15 s for a lane's checkpoint never loads it, and the lane has no owner (open) |
+| [cleaned-retry-wrong-time](cleaned-retry-wrong-time.md) | In a compacted topic with LogAppendTime, the retry of a batch that has been cleaned away can be acknowledged with a later batch's time (open) |
+| [connect-source-never-commits](connect-source-never-commits.md) | An exactly-once Connect source with stock settings commits none of a backlog of large events, and fails as fenced (open) |
+| [connect-under-required-idempotence](connect-under-required-idempotence.md) | With the cluster's `require.idempotence=true`, a Connect source stores no offsets, and repeats its events after each restart (open) |
+| [console-search-ends-early](console-search-ends-early.md) | The console's search with an "until" can miss an event in its span and say "Found 0", if other events have timestamps far ahead (open) |
+| [consume-nanosecond-stamps](consume-nanosecond-stamps.md) | `consume` changed a timestamp that was sent in nanoseconds |
+| [delayed-deletion](delayed-deletion.md) | A deletion that the network had held took later events (open) |
+| [deleted-served-unheard](deleted-served-unheard.md) | An owner that has lost the store serves deleted events, if a node that it has never heard of takes its lane and deletes them (open) |
+| [door-denies-its-own-brokers](door-denies-its-own-brokers.md) | Behind a door, DescribeConfigs fails with "no such broker" for some of the brokers that librdkafka is told of (open) |
+| [door-joins-running-cluster](door-joins-running-cluster.md) | A door led its clients to another cluster |
+| [door-lists-some-groups](door-lists-some-groups.md) | Behind a door, Sarama lists only some of the groups, with no error, from a node's stop until its next Metadata (open) |
+| [door-log-dirs-after-restart](door-log-dirs-after-restart.md) | Behind a door, DescribeLogDirs leaves partitions out or has them twice for a few seconds after a restart of the cluster (open) |
+| [exact-subjects-ignored](exact-subjects-ignored.md) | `driftlog upgrade --exact-subjects` changes nothing and exits with 0 if the write version is already the newest |
+| [export-never-asks-again](export-never-asks-again.md) | Once a registry has said that it lacks a schema, `export --follow` and `consume` never ask again, and give that schema's later events null fields (open) |
+| [export-outgrows-its-memory](export-outgrows-its-memory.md) | `export --columns auto` takes about three times its stated memory on large JSON events (open) |
+| [export-outlives-its-credentials](export-outlives-its-credentials.md) | `export --follow` writes no more files if `--every` is longer than its credentials last and a renewal takes over 2 s (open) |
+| [export-repeats-moved-files](export-repeats-moved-files.md) | An export wrote a file again that had been moved away (open) |
+| [export-rounds-decimals](export-rounds-decimals.md) | An export rounded amounts in silence |
+| [export-stuck-at-a-stray-value](export-stuck-at-a-stray-value.md) | One value whose schema id is negative stops its partition's export for good (open) |
+| [export-unreadable-by-pyarrow](export-unreadable-by-pyarrow.md) | One string field of over 8 MB makes `export --columns` write a file that PyArrow cannot read (open) |
+| [group-names-reach-the-terminal](group-names-reach-the-terminal.md) | `status`, `group list` and `group describe` print the line breaks and terminal escapes in clients' group ids and client ids |
+| [held-back-goes-unnamed](held-back-goes-unnamed.md) | The alert for a producer that its `batch.size` holds back misses one whose events have over 8 KB (open) |
+| [held-request-meets-new-topic](held-request-meets-new-topic.md) | A setting, a DeleteTopics or a grant that the network has held can take effect on a topic that was made later, or after that grant was deleted (open) |
+| [host-acl-through-a-door](host-acl-through-a-door.md) | A denied host got in through a door |
+| [idle-java-skips-remade-topic](idle-java-skips-remade-topic.md) | A running Java consumer skips the first events of a topic that is deleted and made again, if it has read no event of that partition since it started (open) |
+| [import-agrees-without-proof](import-agrees-without-proof.md) | `import` said that both sides agree when they did not |
+| [import-dies-of-added-partitions](import-dies-of-added-partitions.md) | One of two imports died when a topic grew |
+| [import-lock-lifts-protection](import-lock-lifts-protection.md) | `import.lock` lifted a topic's protection |
+| [import-moves-a-commit-back](import-moves-a-commit-back.md) | A paused import moved commits back |
+| [java-cannot-go-on-after-timeout](java-cannot-go-on-after-timeout.md) | A Java producer that commits a transaction which has timed out is told that it is fenced, and can neither abort nor go on (open) |
+| [kafkajs-door-move-fails-transaction](kafkajs-door-move-fails-transaction.md) | Behind a door, a node that joins can make KafkaJS's `sendOffsets` fail with a closed connection (open) |
+| [lag-seconds-starts-again](lag-seconds-starts-again.md) | A stalled group's lag in seconds falls to 0 and starts again when a transaction ends in its partition (open) |
+| [lag-seconds-too-high-after-import](lag-seconds-too-high-after-import.md) | After an import of a transactional topic, a group that has read every event is shown as ever more seconds behind (open) |
+| [larger-fetches-time-out](larger-fetches-time-out.md) | A librdkafka consumer that is behind on a thin link is sent more than it asked for, times out, and reads a seventh of what the link carries (open) |
+| [late-heartbeats](late-heartbeats.md) | Heartbeats that landed late kept a dead owner in Metadata |
+| [links-that-never-came-back](links-that-never-came-back.md) | Links between nodes never came back |
+| [list-offsets-minus-1001](list-offsets-minus-1001.md) | librdkafka's admin `list_offsets` gives -1001 as a partition's end, with no error, if a node is killed or frozen while it asks (open) |
+| [lost-batch-commits](lost-batch-commits.md) | A transaction committed without a batch whose topic had been deleted |
+| [markers-without-epochs](markers-without-epochs.md) | Behind a door, librdkafka skipped the first events of a transactional topic that was made again |
+| [merge-encoders-memory](merge-encoders-memory.md) | On a host with many cores, a node passes `--memory` while it merges batches at `compression.zstd.level` 6 or more (open) |
+| [merged-search-memory](merged-search-memory.md) | In a topic that merges events which compress very well, a node passes `--memory` when it looks for a producer's earlier batches (open) |
+| [metrics-show-denied-topic](metrics-show-denied-topic.md) | `/metrics` gives a user the name and the traffic of a topic on which an ACL denies that user everything |
+| [mirror-out-loses-settings](mirror-out-loses-settings.md) | MirrorMaker's copies in Kafka lost their settings |
+| [moved-to-a-slow-node](moved-to-a-slow-node.md) | Partitions moved to a node whose store was slow |
+| [packs-never-leave](packs-never-leave.md) | After one backlog on a thin link to the store, a node gives up its packs and sends them again for ever, and its acks take seconds (open) |
+| [protobuf-map-entries](protobuf-map-entries.md) | A Protobuf map made a refund a charge |
+| [quota-lifted-client-sleeps](quota-lifted-client-sleeps.md) | A Java producer that was throttled by a very low quota sends nothing for the whole of that debt, even after the quota is removed (open) |
+| [race-out-of-order](race-out-of-order.md) | An unsafe store that took requests out of order passed the race at a node's start |
+| [recover-after-lifecycle](recover-after-lifecycle.md) | A lifecycle rule made `recover` keep nothing of a partition |
+| [recover-and-its-rivals](recover-and-its-rivals.md) | Two recoveries could both succeed, and a node could acknowledge beside one |
+| [recover-forgets](recover-forgets.md) | A recovery forgot producers, exact subjects, partitions' makers and the audit log |
+| [recover-resets-a-group-at-a-gap](recover-resets-a-group-at-a-gap.md) | After `recover`, a group that has missed only markers and aborted events can be out of range, and skip events that were kept (open) |
+| [recover-takes-another-history](recover-takes-another-history.md) | `recover` took the deleted objects of another history for its own |
+| [recover-takes-the-restarted-cluster](recover-takes-the-restarted-cluster.md) | If a node has started on a versioned bucket that was emptied by mistake, `recover` takes that node's new cluster for the one to rebuild (open) |
+| [recovered-namesake-epochs](recovered-namesake-epochs.md) | In a recovered cluster, a topic that was made again could get its namesake's leader epochs |
+| [resent-after-downtime](resent-after-downtime.md) | After a quiet spell or an outage, a copy was stored and a new event refused |
+| [retried-commit-lands-last](retried-commit-lands-last.md) | After a change of coordinator, librdkafka's own retry of an asynchronous commit can replace its later, acknowledged one, so that the group reads events again, or skips them after a seek back (open) |
+| [same-password-denies](same-password-denies.md) | Setting a user's password to what it already is makes nodes deny that user's open connections, which ends Java's transactional producers and Kafka Streams (open) |
+| [sarama-commit-rewinds-group](sarama-commit-rewinds-group.md) | A group that Sarama's `AddMessageToTxn` has committed for goes back when franz-go resumes it after a change of owner, since Sarama commits leader epoch 0 (open) |
+| [sarama-txn-out-of-retries](sarama-txn-out-of-retries.md) | When a node joins, Sarama's transactional producers can run out of their three retries, and must abort (open) |
+| [search-shows-events-before-its-span](search-shows-events-before-its-span.md) | A search from a time gives events from before it too, once one event has had a timestamp far ahead (open) |
+| [settings-take-all-the-room](settings-take-all-the-room.md) | One user can fill the catalog with its topics' settings, after which nobody can create a topic, add a user or make a denial (open) |
+| [sigterm-with-nothing-to-spare](sigterm-with-nothing-to-spare.md) | A stopping node had nothing to spare of its two seconds |
+| [site-never-drains](site-never-drains.md) | Producers on a thin link to a small node never drain the backlog of a stop of 45 s, since the node drops their uploads before they end (open) |
+| [sound-copies-refused](sound-copies-refused.md) | `recover` and `verify` refused sound buckets, and `verify` miscounted |
+| [status-asks-too-much](status-asks-too-much.md) | With thousands of lagging partitions on a small node, `driftlog status` waits for half a minute and prints "-" under BEHIND BY, with no reason (open) |
+| [streams-backlog-never-commits](streams-backlog-never-commits.md) | Exactly-once Kafka Streams with the stock `batch.size` commits none of a backlog, since each transaction times out (open) |
+| [survivor-inherits-producers](survivor-inherits-producers.md) | A node that takes over many lanes at once loads all their producers before it spills any, and passes `--memory` (open) |
+| [throttled-restart-starves](throttled-restart-starves.md) | On a store that allows few requests, a restarted node reads its lane's slots again and again, and the lane has no owner for minutes (open) |
+| [token-user-cannot-be-denied](token-user-cannot-be-denied.md) | A user who logs in by token, and whose name has "=", cannot be named in a denial |
+| [token-with-empty-audience](token-with-empty-audience.md) | A token with an empty list of audiences and the right `client_id` is refused |
+| [trim-in-a-cleaned-gap](trim-in-a-cleaned-gap.md) | A group that stood at a marker which had been cleaned away was reset by a trim |
+| [two-holders-at-close](two-holders-at-close.md) | Under KIP-848, a librdkafka member that closes while an assignment waits for its poll holds partitions together with another, and its last commit fails (open) |
+| [undelete-by-id](undelete-by-id.md) | An undelete hid a commit, or left franz-go idle |
+| [under-min-isr](under-min-isr.md) | `kafka-topics --under-min-isr-partitions` lists every partition of a healthy topic that has `min.insync.replicas=2` (open) |
