@@ -9,7 +9,7 @@ import (
 )
 
 // namedCommits are the builds that a user may be upgrading from, and those that figures were measured on.
-var namedCommits = []string{"e8c7b86", "7108f58", "5b3c11be", "5d572859", "854446d", "7c342519"}
+var namedCommits = []string{"e8c7b86", "7108f58", "5b3c11be", "5d572859", "b3a6dea9", "854446d", "7c342519"}
 
 var hexWord = regexp.MustCompile(`\b((?:[Cc]ommit )?(?:[0-9a-f]{40}|[0-9a-f]{7,12}))\b`)
 
