@@ -50,6 +50,7 @@ const (
 	TokenLogins
 	ClusterIdempotence
 	OwnedProducerIDs
+	ImportedGaps
 	MergedBatches
 	ClientRules
 	CommitOrigins
@@ -84,6 +85,7 @@ var features = [...]struct {
 
 	ClusterIdempotence: {since: 3, without: "require.idempotence can be set only topic by topic"},
 	OwnedProducerIDs:   {since: 3, without: "producer ids cannot be bound to their users"},
+	ImportedGaps:       {since: 3, without: "no topic whose offsets have gaps can be imported"},
 
 	MergedBatches: {since: 4, without: "each small batch is compressed alone, and compression.type can be set only topic by topic"},
 	ClientRules:   {since: 4, without: "no release of a client can be refused, and the audit log has no logins or reads"},

@@ -9,6 +9,7 @@ import (
 	"driftlog/internal/auth"
 	"driftlog/internal/batch"
 	"driftlog/internal/catalog"
+	"driftlog/internal/format"
 	"driftlog/internal/kafka/compat"
 	"driftlog/internal/log/lane"
 )
@@ -52,6 +53,13 @@ func (p *produce) acceptImported(partition *producePartition, topic *catalog.Top
 		return err
 	case len(valid) > catalog.MaxBatchBytes:
 		return batch.TooLarge(len(valid), catalog.MaxBatchBytes)
+	}
+	if version := finder.server.config.WriteVersion; version != nil && (valid.Control() || valid.Span() != int64(valid.Count())) && !version().Has(format.ImportedGaps) {
+		if finder.refresh() != nil { // it may have been raised a moment ago
+			return topicError(compat.CodeRetry)
+		} else if err := version().Allows(format.ImportedGaps); err != nil {
+			return compat.Refuse(kerr.InvalidRecord.Code, "a gap cannot be imported yet: "+err.Error())
+		}
 	}
 	if err := p.call.unfitToAppend(); err != nil {
 		return err

@@ -8,6 +8,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"driftlog/internal/auth"
+	"driftlog/internal/batch"
 	"driftlog/internal/batch/batchtest"
 	"driftlog/internal/catalog"
 	"driftlog/internal/format"
@@ -43,4 +44,16 @@ func TestAlterConfigsDoesNotLiftALockThatHasOvertakenIt(t *testing.T) {
 			t.Errorf("it got %v, and left %v", codes, has)
 		}
 	})
+}
+
+func TestNoGapIsImportedAtAWriteVersionWhoseBuildsCallItDamage(t *testing.T) {
+	for version, want := range map[format.Version]*kerr.Error{2: kerr.InvalidRecord, 3: nil} {
+		inVirtualTime(t, Config{WriteVersion: func() format.Version { return version }}, func(t *testing.T, s *testServer) {
+			lock := func(overrides map[string]string) { overrides[catalog.ImportLock] = "true" }
+			if err := s.fake.ConfigureTopic(t.Context(), s.fake.TopicByName("events").ID, lock, false); err != nil {
+				t.Fatal(err)
+			}
+			expectCode(t, "a spacer", s.dial().produce(produceRequest(12, "events", batch.Spacer(0, 9, -1)))[0].ErrorCode, want)
+		})
+	}
 }
