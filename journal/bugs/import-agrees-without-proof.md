@@ -11,6 +11,9 @@
 | A group that the user may not describe was left out. | ListGroups hides it. | A pattern needs Describe on the cluster, with which Kafka lists every group. The fetch of a hidden group's commits then fails, and names it. |
 | A commit that an open transaction held was missed. | OffsetFetch did not have RequireStable. | A cutover sets it, and waits. A follower and a snapshot do not, since a busy application always has one pending. |
 
+The first fix of that last one asked for all of a group's commits. A second independent test showed that Kafka then passes over a partition whose first commit is pending.
+So a cutover now asks about each imported partition by name first, which costs an answer for each group and partition.
+
 A follower also printed "The two sides agree" when another run, or a person, had lifted the lock, and a snapshot did so with events left behind. Each now says only what it knows.
 
 ## The options that lost

@@ -212,7 +212,16 @@ func TestNoCutoverByAUserFromWhomTheSourceMayHideGroups(t *testing.T) {
 func TestACutoverWaitsForTheCommitsThatATransactionHolds(t *testing.T) {
 	virtual.Run(t, func(t *testing.T, c *virtual.Cluster) {
 		m := startMigration(t, c)
-		m.from.commitOrders("billing", 5)
+		m.from.did(m.from.Admin().CreateTopic(t.Context(), 1, -1, nil, "unread"))
+		m.source.amendAnswers(func(resp kmsg.Response) { // Kafka tells of a partition's first commit only if it is asked by name
+			if fetched, is := resp.(*kmsg.OffsetFetchResponse); is {
+				for i, group := range fetched.Groups {
+					if len(group.Topics) == 1 && group.Topics[0].Partitions[0].ErrorCode != 0 {
+						fetched.Groups[i].Topics = nil
+					}
+				}
+			}
+		})
 		payer := c.Client(kgo.SeedBrokers(c.Nodes()[0].Address), kgo.TransactionalID("payer"), kgo.TransactionTimeout(time.Minute))
 		id, epoch, err := payer.ProducerID(t.Context())
 		m.from.did(nil, err)

@@ -53,7 +53,7 @@ func (c *tappedConn) Write(frame []byte) (int, error) {
 	if held := c.held.Load(); held != nil && held.key == key && bytes.Contains(frame, []byte(held.naming)) && c.held.CompareAndSwap(held, nil) {
 		held.do()
 	}
-	if key == kmsg.Metadata || key == kmsg.OffsetForLeaderEpoch || key == kmsg.ListGroups {
+	if key == kmsg.Metadata || key == kmsg.OffsetForLeaderEpoch || key == kmsg.ListGroups || key == kmsg.OffsetFetch {
 		resp := key.Response()
 		resp.SetVersion(int16(binary.BigEndian.Uint16(frame[6:])))
 		c.awaited.Store(string(frame[8:12]), resp)

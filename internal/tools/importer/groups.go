@@ -101,7 +101,9 @@ func (c *commitCarrier) carryOnce(ctx context.Context, groups []*Group, sought [
 		_, is := slices.BinarySearch(sought, name)
 		return !is
 	}), ends)
-	if err != nil {
+	if errors.Is(err, kerr.GroupAuthorizationFailed) {
+		return nil, fmt.Errorf("%w\nAllow this user Describe on that group, or choose the others with --groups", err)
+	} else if err != nil {
 		return nil, err
 	}
 	unlocked, err := c.target.unlocked(ctx, slices.Collect(maps.Keys(ends)))
@@ -149,9 +151,47 @@ func (c *commitCarrier) carryGroup(ctx context.Context, g *Group, theirs, ours m
 
 func (c *commitCarrier) theirs(ctx context.Context, groups []string, places map[place]int64) (map[string]map[place]kadm.Offset, error) {
 	if c.stable {
+		if err := c.source.checkNonePending(ctx, groups, places); err != nil {
+			return nil, err
+		}
 		ctx = kadm.RequireStable(ctx)
 	}
 	return c.source.commits(ctx, groups, places)
+}
+
+// checkNonePending names the places. Asked for all of a group's commits, Kafka passes over a partition whose first is still in a transaction.
+func (l *link) checkNonePending(ctx context.Context, groups []string, places map[place]int64) error {
+	const mostGroups, mostAnswers = 100, 20_000
+	var topics []kmsg.OffsetFetchRequestGroupTopic
+	for _, p := range slices.SortedFunc(maps.Keys(places), place.compare) {
+		if n := len(topics); n == 0 || topics[n-1].Topic != p.topic {
+			topics = append(topics, kmsg.OffsetFetchRequestGroupTopic{Topic: p.topic})
+		}
+		topics[len(topics)-1].Partitions = append(topics[len(topics)-1].Partitions, p.index)
+	}
+	for some := range slices.Chunk(groups, min(mostGroups, 1+mostAnswers/max(1, len(places)))) {
+		req := kmsg.NewPtrOffsetFetchRequest()
+		req.RequireStable = true
+		for _, name := range some {
+			req.Groups = append(req.Groups, kmsg.OffsetFetchRequestGroup{Group: name, MemberEpoch: -1, Topics: slices.Clone(topics)})
+		}
+		resp, err := req.RequestWith(ctx, l)
+		if err != nil {
+			return l.wrap(err)
+		}
+		for _, group := range resp.Groups {
+			code := group.ErrorCode
+			for _, topic := range group.Topics {
+				for _, p := range topic.Partitions {
+					code = cmp.Or(code, p.ErrorCode)
+				}
+			}
+			if code != 0 && code != kerr.GroupIDNotFound.Code && code != kerr.InvalidGroupID.Code {
+				return l.groupFailure(group.Group, kerr.ErrorForCode(code))
+			}
+		}
+	}
+	return nil
 }
 
 func (g *Group) note(text string) {

@@ -56,6 +56,7 @@ func dial(side string, options []kgo.Opt, known *originals) (*link, error) {
 	versions.SetMaxKeyVersion(kmsg.Fetch.Int16(), lastWithNames)
 	versions.SetMaxKeyVersion(kmsg.Produce.Int16(), lastWithNames)
 	versions.SetMaxKeyVersion(kmsg.OffsetCommit.Int16(), lastCommitWithNames)
+	versions.SetMaxKeyVersion(kmsg.OffsetFetch.Int16(), lastCommitWithNames)
 	client, err := kgo.NewClient(append(slices.Clip(options),
 		kgo.MaxVersions(versions), kgo.ClientID(format.ImporterClientID), kgo.MetadataMinAge(250*time.Millisecond), kgo.RetryTimeout(requestTimeout))...)
 	return &link{Client: client, side: side, originals: known}, err
