@@ -43,16 +43,27 @@ func (c committer) request(offset int64) *kmsg.OffsetCommitRequest {
 	}}
 }
 
-// post is what the network does with a request that it has held. The node may have ended the connection.
-func (c committer) post(request kmsg.Request) {
-	_, _ = c.Write(new(kmsg.RequestFormatter).AppendRequest(nil, request, 1))
+func (c committer) post(request kmsg.Request) error {
+	_, err := c.Write(new(kmsg.RequestFormatter).AppendRequest(nil, request, 1))
+	return err
 }
 
-func (c committer) send(offset int64) { c.post(c.request(offset)) }
+func (c committer) mustPost(request kmsg.Request) {
+	if err := c.post(request); err != nil {
+		c.t.Fatal(err)
+	}
+}
+
+func (c committer) send(offset int64) { c.mustPost(c.request(offset)) }
+
+// sendMore is for a connection that the node may have ended, at an earlier commit.
+func (c committer) sendMore(offset int64) { _ = c.post(c.request(offset)) }
 
 // ask is for versions that have no tagged fields.
 func (c committer) ask(request kmsg.Request) (kmsg.Response, error) {
-	c.post(request)
+	if err := c.post(request); err != nil {
+		return nil, err
+	}
 	var header struct{ Size, CorrelationID int32 }
 	if err := binary.Read(c, binary.BigEndian, &header); err != nil {
 		return nil, err
@@ -101,7 +112,7 @@ var heldStories = map[string]heldStory{
 }
 
 func (s heldStory) deliver(c committer, request kmsg.Request) {
-	c.post(request)
+	c.mustPost(request)
 	time.Sleep(s.gap)
 	_ = c.Close()
 	time.Sleep(5 * time.Second)
@@ -193,7 +204,7 @@ func TestADelayedCommitUndoesNoLaterOne(t *testing.T) {
 				}
 				first.send(held) // as when a cut heals, and TCP sends the rest a round trip later
 				time.Sleep(cmp.Or(story.gap, 20*time.Millisecond))
-				if first.send(held + 1); !story.staysOpen {
+				if first.sendMore(held + 1); !story.staysOpen {
 					_ = first.Close()
 				}
 				time.Sleep(3 * time.Second)
@@ -214,7 +225,7 @@ func TestADelayedCommitThatComesWithItsCloseAfterARefusalUndoesNoLaterOne(t *tes
 		dialCommitter(t, c, n).mustCommit(5)
 		first.send(10)
 		time.Sleep(3 * time.Second)
-		first.send(11)
+		first.sendMore(11)
 		_ = first.Close()
 		time.Sleep(3 * time.Second)
 		if got := committedOffset(t, c); got != 5 {

@@ -30,7 +30,7 @@ func TestAConsumerThatCommitsOftenShutsOutNoOtherOfItsPartition(t *testing.T) {
 				defer rival.Wait()
 				rival.Go(func() {
 					for offset := range int64(500) { // it does not wait for answers
-						fast.send(101 + offset)
+						fast.sendMore(101 + offset)
 						time.Sleep(20 * time.Millisecond)
 					}
 				})
