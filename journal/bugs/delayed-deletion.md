@@ -9,7 +9,7 @@ A DeleteTopics did the same to a topic that had been made again.
 
 **The fix.** DeleteRecords of everything, DeleteTopics by name, DeleteGroups and OffsetDelete take whatever they find. One is in doubt if its connection is older than its timeout, or than 30 s. That is judged before any of it is done.
 
-- Java and franz-go get a reset, and try again on a new connection. That is proof.
+- Java and franz-go get a reset, and try again on a new connection. That is proof. DeleteTopics is left out, and waits as below: a test that deletes thousands by franz-go's `Broker.Request`, which does not retry, failed at the reset.
 - Other clients would fail. Their request waits 1.5 s, and is dropped if its close has come by then. **That is no proof,** and only covers a close that follows in a later packet, or from a slow proxy.
 
 ## The first fix, which was taken out

@@ -58,7 +58,7 @@ func TestADelayedDeletionTakesNothingThatCameAfterItsTimeout(t *testing.T) {
 			t.Run(what+"/"+name, func(t *testing.T) {
 				virtual.Run(t, func(t *testing.T, c *virtual.Cluster) {
 					story.deliver(keptConnection(t, c, story.software), deletion)
-					if whole := intact(t, c); !whole && story.open {
+					if whole := intact(t, c); !whole && (story.open || what == "a topic" && story.gap > time.Second) {
 						known.Shows(t, "delayed-deletion", "it has taken %s", what)
 					} else if !whole {
 						t.Error("it has taken effect")

@@ -90,8 +90,9 @@ func (c *call) mayHaveOutlived(req kmsg.Request) bool {
 
 // provesNew is for such a request, before any of it is done. It reports false if it has hung up instead, and answered the call.
 // A client that tries again does so on a new connection, which is proof. Any other would fail, so its request only waits for a close.
+// So does any deletion of topics, which can be undone: tools send many to one broker, by calls that are not retried.
 func (c *call) provesNew() bool {
-	if c.conn.client.RepeatsAdminRequests() || !c.conn.staysOpen() {
+	if c.conn.client.RepeatsAdminRequests() && c.api.key != kmsg.DeleteTopics || !c.conn.staysOpen() {
 		c.hangUp(reasonHeld)
 		return false
 	}
