@@ -12,8 +12,9 @@ import (
 
 // A commit in the member's name, on a new connection, is what a node sees when a member goes back to an older one.
 func TestAMemberWhoseConnectionIsTooOldForItsCommitKeepsItsPartitions(t *testing.T) {
-	mayGoBack := func(c Client) bool { return c.Name != "kafka-go" } // which has one connection for each generation
-	forEachClient(t, mayGoBack, func(t *testing.T, client Client) {
+	// kafka-go has one connection for each generation. KafkaJS repeats no refused commit until it has more events.
+	repeats := func(c Client) bool { return c.Name != "kafka-go" && c.Name != "kafkajs" }
+	forEachClient(t, repeats, func(t *testing.T, client Client) {
 		r := newRig(t, 1, func(r *rig) { r.firstNodes = 1 })
 		consumer, gzip := r.startConsumer(client, nil), Settings{"compression.type": "gzip"} // which every client reads
 		r.waitForEqualShares(consumer)
