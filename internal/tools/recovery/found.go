@@ -53,10 +53,14 @@ func (w *writer) found(ctx context.Context) error {
 	if err := errors.Join(err, put(ctx, w.target, format.ClusterKey, cluster.Encode()), put(ctx, w.raw, reportKey(w.recovery.Epoch), report)); err != nil {
 		return err
 	}
-	if result := claim(ctx, w.raw, w.last.SuccessorKey(), w.recovery.Encode()); !result.Won {
+	key, err := w.successorKey(ctx)
+	if err != nil {
+		return err
+	}
+	if result := claim(ctx, w.raw, key, w.recovery.Encode()); !result.Won {
 		winner, err := store.Decode(result, format.DecodeRecovery)
 		if err != nil {
-			return format.InObject(w.last.SuccessorKey(), err)
+			return format.InObject(key, err)
 		}
 		return overtakenBy(winner)
 	}
@@ -68,4 +72,13 @@ func (w *writer) found(ctx context.Context) error {
 	closed := format.Cluster{ID: format.MarkIn(format.EncodeMark(format.NewNonce())).NewID()}
 	rand.Read(closed.PeerSecret[:])
 	return w.putFence(ctx, format.ClusterKey, closed)
+}
+
+// successorKey passes over those of deleted drills, since versitygw takes no put-if-absent to a deleted key. No run writes them, so all agree.
+func (w *writer) successorKey(ctx context.Context) (string, error) {
+	for after := w.last; ; after.Epoch++ {
+		if h, err := w.history(ctx, after.SuccessorKey()); err != nil || h.Deleted.IsZero() {
+			return after.SuccessorKey(), err
+		}
+	}
 }
