@@ -343,3 +343,25 @@ librdkafka's fetches were held for 0.8 s, and six partitions were refused twice,
 That chain is one guess. Others are [readers that fall into the packs](bugs/fallen-into-the-packs.md), and [a backoff](bugs/librdkafka-backs-off.md#after-a-kill) from a node that had come back at 406 s.
 In all of our run only two stretches left over 0.9 s of a delivery unexplained, with 1.28 and 1.14 s. So there was nothing to replay, and we changed no rule on a guess.
 A run that fails on a late read or a rebalance now ends with what that group met just before.
+
+## The first fixes after b3a6dea9
+
+`.ci/run TARGET...` runs only some targets. Open bugs that have only a script are in `make cases`, in the large run. Eleven of those scripts have run under that target: nine showed their bugs, and two that depend on timing did not.
+The rest were reformatted from scripts that had shown theirs, and have only been linted since.
+
+| run | verdict |
+|---|---|
+| Work in progress, beside nine other jobs | **Failed** `test-e2e`, `test-units` and `test-clients`, and passed eleven targets. It was stopped after 58 minutes, before `chaos` and six untimed targets had ended. |
+| `check`, `test-virtual` and `test-units` at 97193032 | The first two **failed.** |
+
+| what failed | cause | mend |
+|---|---|---|
+| `TestTransactionsEndThoughSomeNodesCannotCallEachOther` | A fenced producer's refusal waited for a doom, across the cut. That is by reading, and a test in virtual time. | [In the product](bugs/lost-batch-commits.md). It then passed 15 of 15. Four more runs never started their nodes, at the lowest priority on a full machine. |
+| `TestADeputyThatWakesPassesOnNoOldCommit` | It expected a second try on a doubted connection to be trusted, which was the bug. | It connects again. |
+| `TestARecoveryRaisesADoorsLeaderEpochAndATopicCanStillBeMadeAgain` | A door no longer follows a new cluster. | It restarts the door. |
+| A new test of clients, with KafkaJS | Its events were in snappy. | They are in gzip, and KafkaJS is left out. |
+| Three tests of the documents | Generated pages and links were out of date. | Written again. |
+| `TestASmallNodeLeavesWhenTheCatalogOutgrowsItAndComesBackWhenThatFits` | DeleteTopics on an old connection was reset. | In the product: it waits for a close. |
+| `go vet` | `time.Since` in a deferred call. | The timer has a name. |
+
+**The idle class ranks only within a session.** With Linux's autogroups, each shell's jobs get an equal share whatever their class, so `chrt --idle 0` in one shell does not yield to CI in another. Writing 19 to `/proc/self/autogroup` does.

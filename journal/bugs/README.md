@@ -428,3 +428,7 @@ T transactions, H a hang, S security, M memory, P a promise of time, and C a tes
 | [two-holders-at-close](two-holders-at-close.md) | Under KIP-848, a librdkafka member that closes while an assignment waits for its poll holds partitions together with another, and its last commit fails (open) |
 | [undelete-by-id](undelete-by-id.md) | An undelete hid a commit, or left franz-go idle |
 | [under-min-isr](under-min-isr.md) | `kafka-topics --under-min-isr-partitions` lists every partition of a healthy topic that has `min.insync.replicas=2` (open) |
+| [import-then-go-back](import-then-go-back.md) | An import before the raise made an earlier build report damage |
+| [lost-batch-commits-across-a-cut](lost-batch-commits-across-a-cut.md) | A transaction can commit without a batch that was refused because its topic had been made again, if the refusing node cannot reach the transaction's coordinator (open) |
+| [rebuild-after-a-fork-lacks-a-slot](rebuild-after-a-fork-lacks-a-slot.md) | Once a versioned bucket has been put back to a backup, `recover` leaves out a topic if both copies of the older catalog slot that made it are deleted later (open) |
+| [two-seeks-on-a-kept-admin](two-seeks-on-a-kept-admin.md) | Of several seeks that one admin client has in flight, all but the last fail (open) |

@@ -82,3 +82,4 @@
 | [export-and-search](export-and-search.md) | An independent test of export, search and the list of clients |
 | [tests-changed-for-0.2](tests-changed-for-0.2.md) | A second reading of the tests that changed for release 0.2, with planted faults |
 | [tests-changed-for-eight-cores](tests-changed-for-eight-cores.md) | A second reading of the split of CI, and of Java members that seek back, with that race run on Kafka |
+| [first-fixes-after-b3a6dea9](first-fixes-after-b3a6dea9.md) | Independent tests of b3a6dea9 and of its first fixes, the tests that changed, and leads |
