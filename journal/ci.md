@@ -353,6 +353,7 @@ The rest were reformatted from scripts that had shown theirs, and have only been
 |---|---|
 | Work in progress, beside nine other jobs | **Failed** `test-e2e`, `test-units` and `test-clients`, and passed eleven targets. It was stopped after 58 minutes, before `chaos` and six untimed targets had ended. |
 | `check`, `test-virtual` and `test-units` at 97193032 | The first two **failed.** |
+| ba98e73e | **Passed** all 21 targets, in 70.6 minutes. `chaos` had 0.86 s to spare for a probe, 0.47 s for a live group, and **0.19 s for SIGTERM,** which is no better than before. We did not trace that exit. |
 
 | what failed | cause | mend |
 |---|---|---|
